@@ -64,7 +64,7 @@ void ClientMigration::select_watched_nodes() {
 // They are the same for every notice, so that notices share their connections.
 void ClientMigration::pass_on_notice(SilenceNotice notice) {
   const ClusterView& view = first_shard_.get_view();
-  const PeerSender& peers = first_shard_.get_peer_sender();
+  const net::PeerSender& peers = first_shard_.get_peer_sender();
   if (view.metadata->nodes.size() <= kMaxFullyCheckedNodeCount ||
       peers.format_level < SilenceNotice::kFirstVersion) {
     return;

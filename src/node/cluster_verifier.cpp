@@ -2,8 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/completion.h"
 #include "control/reports.h"
-#include "node/completion.h"
 
 namespace vrlog::node {
 namespace {

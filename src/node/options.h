@@ -11,14 +11,13 @@
 #include "io/network.h"
 #include "kafka/server.h"
 #include "net/options.h"
-#include "storage/options.h"
-#include "storage/segment/segment_cache.h"
-#include "vsr/options.h"
+#include "replica/options.h"
 
 namespace vrlog::node {
 
-struct NodeOptions {
-  NodeId node_id;
+using namespace replica;  // NOLINT: until the callers qualify these names
+
+struct NodeOptions : replica::HostOptions {
   std::string rack;
   // Must exist. An empty directory is formatted.
   std::string data_directory;
@@ -32,16 +31,11 @@ struct NodeOptions {
   io::Address peer_advertised_address;
   io::Address admin_advertised_address;
 
-  // The release version, and an identifier that differs between any two binaries.
+  // The release version.
   std::string build_version;
-  std::string build_id;
-  format::VersionRange format_versions = format::kSupportedVersions;
 
-  vsr::ReplicaOptions replica;
-  storage::StorageOptions storage;
   // Only a fallback of the boot sets it. See storage::DirectoryOptions.
   bool may_omit_volumes = false;
-  storage::SegmentOptions segments;
   net::PeerOptions peers;
   kafka::ServerOptions kafka;
   control::ControlOptions control;
@@ -52,12 +46,6 @@ struct NodeOptions {
   // The node adds frontends while all loops are saturated, up to one loop for each core.
   bool can_add_frontends = false;
 
-  Duration tick_interval = vsr::kTickInterval;
-  Duration heartbeat_interval = vsr::kHeartbeatInterval;
-  // How long a request waits for its group to have a reachable primary.
-  Duration request_hold_timeout = 5s;
-  // A replica with unsaved entries takes a checkpoint at least this often.
-  Duration checkpoint_interval = 60s;
   // How long a preferred primary must be caught up before it takes a group back.
   Duration primary_return_delay = 500ms;
   // One of several volumes has failed if a write takes this long while another volume works.
@@ -68,21 +56,11 @@ struct NodeOptions {
   Duration slow_node_threshold = 20ms;
   // A process is not slow for this long after its boot, while it catches up.
   Duration slow_node_grace_period = 10s;
-  // Committed entries that each shard keeps in memory for peers that are catching up.
-  std::uint64_t entry_cache_size = std::uint64_t{16} << 20U;
-  std::uint64_t transfer_chunk_size = std::uint64_t{1} << 20U;
   // Limits for the whole node, in bytes a second.
   std::uint64_t transfer_rate = std::uint64_t{256} << 20U;
   std::uint64_t scrub_rate = std::uint64_t{8} << 20U;
-  // The pause before each pass of the scrubber.
-  Duration scrub_interval = 10min;
   // The replicas of a group compare state digests this often, if its log has grown.
   Duration digest_interval = 60s;
-  // Ticks, and events for all replicas of a shard, reach this many in one iteration of the event
-  // loop. The simulator lowers it.
-  std::size_t replica_batch_size = 32;
-  // A larger snapshot is encoded and decoded off the event loop. The simulator lowers it.
-  std::size_t max_inline_snapshot_size = 32 << 10;
 
   std::vector<std::string> list_data_directories() const {
     return data_directories.empty() ? std::vector{data_directory} : data_directories;

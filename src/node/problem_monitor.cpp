@@ -25,10 +25,10 @@ void add_low_space_keys(const ReplicaSet& set, std::set<GroupId>& keys) {
   }
 }
 
-void add_disk_problems(ReplicaSet& set, ShardProblems& result) {
+void add_disk_problems(const NodeOptions& options, ReplicaSet& set, ShardProblems& result) {
   NodeProblems& problems = result.problems;
   const ReplicaContext& context = set.get_context();
-  const bool has_several_disks = context.options.data_directories.size() > 1;
+  const bool has_several_disks = options.data_directories.size() > 1;
   const std::string disk =
       has_several_disks ? fmt::format("its disk {:?}", set.get_volume().get_path()) : "its disk";
   const bool is_full = context.store.is_disk_full();
@@ -64,9 +64,9 @@ ShardProblems list_shard_problems(Shard& shard) {
   if (const HealthMonitor* health = shard.get_health_monitor();
       health != nullptr && health->is_slow())
     result.problems[NodeProblem::kSlow] = health->describe_problem();
-  shard.get_replicas()->for_each_set([&](ReplicaSet& set) { add_disk_problems(set, result); });
-  if (const std::optional<GroupId> group =
-          shard.get_replicas()->search_sets(std::mem_fn(&ReplicaSet::find_full_producer_table))) {
+  shard.get_replicas()->for_each_set(
+      [&](ReplicaSet& set) { add_disk_problems(shard.get_options(), set, result); });
+  if (const std::optional<GroupId> group = shard.get_replicas()->find_full_producer_table()) {
     const control::Topic* topic = shard.get_view().metadata->find_topic(group->topic);
     result.problems[NodeProblem::kProducerTable] = fmt::format(
         "topic={:?} partition={} refuses new idempotent producers until others expire; reuse "

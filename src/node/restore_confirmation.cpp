@@ -45,7 +45,7 @@ Json confirm_shard(Shard& shard) {
   WallTime wall_time;
   shard.get_replicas()->for_each_set([&](ReplicaSet& set) {
     set.confirm_restore();
-    has_all_disks = ++set_count == set.get_context().options.list_data_directories().size();
+    has_all_disks = ++set_count == shard.get_options().list_data_directories().size();
     wall_time = set.get_context().loop.get_wall_time();
   });
   const auto add_replica = [&](GroupId group, Offset end_offset, bool was_waiting) {

@@ -3,7 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <nlohmann/json.hpp>
 
-#include "node/completion.h"
+#include "base/completion.h"
 
 namespace vrlog::node {
 namespace {

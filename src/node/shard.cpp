@@ -27,8 +27,8 @@ bool may_lack_deletion(const control::ClusterMetadata& metadata, const net::Peer
 
 }  // namespace
 
-Shard::Storage::Storage(const ReplicaSet::Dependencies& dependencies, const PeerSender& peers,
-                        const std::vector<ShardVolume>& volumes)
+Shard::Storage::Storage(const AssignmentFollower::Dependencies& dependencies,
+                        const net::PeerSender& peers, const std::vector<ShardVolume>& volumes)
     : replicas(dependencies, volumes), heartbeats(dependencies.shard_index, replicas, peers) {}
 
 Shard::Shard(const NodeOptions& options, const net::PeerIdentity& identity,
@@ -54,18 +54,18 @@ Result<> Shard::open_storage(const std::vector<ShardVolume>& volumes) {
   const auto send_heartbeats = [this](ReplicaSet::HeartbeatsByNode heartbeats) {
     storage_->heartbeats.send_heartbeats(std::move(heartbeats), position_.count);
   };
-  const ReplicaSet::Dependencies dependencies{.options = options_,
-                                              .loop = loop_,
-                                              .network = *network_,
-                                              .caller = caller_,
-                                              .router = router_,
-                                              .view = view_,
-                                              .node = node_,
-                                              .disk_id = identity_.disk_id,
-                                              .process_id = identity_.process_id,
-                                              .shard_index = position_.index,
-                                              .shard_count = position_.count,
-                                              .send_heartbeats = send_heartbeats};
+  const AssignmentFollower::Dependencies dependencies{.options = options_,
+                                                      .loop = loop_,
+                                                      .network = *network_,
+                                                      .caller = caller_,
+                                                      .router = router_,
+                                                      .view = view_,
+                                                      .node = node_,
+                                                      .disk_id = identity_.disk_id,
+                                                      .process_id = identity_.process_id,
+                                                      .shard_index = position_.index,
+                                                      .shard_count = position_.count,
+                                                      .send_heartbeats = send_heartbeats};
   storage_ = std::make_unique<Storage>(dependencies, peers_, volumes);
   storage_->tick_timer = loop_.create_timer([this] { handle_tick(); });
   storage_->tick_timer->start_timer(Duration::zero());
@@ -136,7 +136,7 @@ void Shard::apply_metadata(std::shared_ptr<const control::ClusterMetadata> metad
   const std::size_t regular_size = std::min(max_command_size, format::kMaxRegularCommandSize);
   storage_->replicas.for_each_set([=](ReplicaSet& set) { set.set_max_command_size(regular_size); });
   storage_->replicas.apply_metadata(view_.metadata);
-  if (has_learned_revert) update_format_policies();
+  if (has_learned_revert) storage_->replicas.update_format_policies();
 }
 
 void Shard::copy_published_state(Shard& source) {
@@ -182,13 +182,7 @@ void Shard::apply_missed_revert(control::MissedRevert revert) {
   if (view_.metadata->version >= revert.metadata_version) return;
   view_.missed_revert = revert;
   set_format_level(format_level_);
-  if (storage_ && !is_released_) update_format_policies();
-}
-
-void Shard::update_format_policies() {
-  storage_->replicas.for_each_set([](ReplicaSet& set) {
-    set.for_each_replica([&](HostedReplica& replica) { set.update_format_policy(replica); });
-  });
+  if (storage_ && !is_released_) storage_->replicas.update_format_policies();
 }
 
 std::vector<ShardStatistics> Shard::list_statistics() const {

@@ -9,8 +9,8 @@
 #include "node/routing/router.h"
 #include "node/silence_detector.h"
 #include "node/silence_notice.h"
+#include "node/volumes/heartbeat_exchange.h"
 #include "node/volumes/shard_replicas.h"
-#include "replica/host/heartbeat_exchange.h"
 
 namespace vrlog::node {
 
@@ -50,12 +50,13 @@ class Shard final : net::PeerHost, RequestHandler {
   // Sends messages at revert.format_floor until the metadata reaches revert.metadata_version.
   void apply_missed_revert(control::MissedRevert revert);
 
+  const NodeOptions& get_options() const { return options_; }
   // Returns null on a frontend, and once the storage is released.
   ShardReplicas* get_replicas() { return storage_ ? &storage_->replicas : nullptr; }
   std::size_t get_index() const { return position_.index; }
   const ClusterView& get_view() const { return view_; }
   net::PeerNetwork& get_network() { return *network_; }
-  const PeerSender& get_peer_sender() const { return peers_; }
+  const net::PeerSender& get_peer_sender() const { return peers_; }
   RequestExchange& get_exchange() { return exchange_; }
   AdmissionPacer& get_pacer() { return pacer_; }
   Router& get_router() { return router_; }
@@ -80,7 +81,7 @@ class Shard final : net::PeerHost, RequestHandler {
  private:
   // The parts that need the data directories.
   struct Storage {
-    Storage(const ReplicaSet::Dependencies& dependencies, const PeerSender& peers,
+    Storage(const AssignmentFollower::Dependencies& dependencies, const net::PeerSender& peers,
             const std::vector<ShardVolume>& volumes);
 
     ShardReplicas replicas;
@@ -104,7 +105,6 @@ class Shard final : net::PeerHost, RequestHandler {
     router_.handle_replies(replies);
   }
 
-  void update_format_policies();
   void record_peer_activity(NodeId node);
   void handle_protocol_frame(NodeId sender, GroupId group, const format::Frame& frame);
   void handle_message(const net::FrameSource& source, ForwardedRequests message);
@@ -153,7 +153,7 @@ class Shard final : net::PeerHost, RequestHandler {
   std::size_t max_command_size_ = 0;
   std::unique_ptr<net::PeerNetwork> network_;
   FormatVersion format_level_;
-  PeerSender peers_;
+  net::PeerSender peers_;
   std::unique_ptr<io::DiskQueue> encoding_queue_ =
       loop_.create_disk_queue(io::DiskPriority::kDecompression);
   RequestExchange exchange_;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "node/completion.h"
+#include "base/completion.h"
 #include "node/loop_callback.h"
 #include "node/shard.h"
 

@@ -1,13 +1,13 @@
 #pragma once
 
-#include "node/options.h"
-#include "node/statistics.h"
 #include "replica/checkpoint/snapshot_scheduler.h"
+#include "replica/options.h"
+#include "replica/statistics.h"
 #include "replica/transfer/replica_caller.h"
 #include "replica/transfer/transfer_limiter.h"
 #include "storage/shard_store.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 class HostedReplica;
 
@@ -25,7 +25,7 @@ class ReplicaOwner {
   virtual void activate_replica(GroupId group) = 0;
   // node is about to become the primary of a group that this node leads.
   virtual void prepare_handover(NodeId node) = 0;
-  // Runs the PrimaryReconciler of the group at time, without waiting for the group's next tick.
+  // Runs GroupFollower::reconcile_primary at time, without waiting for the group's next tick.
   virtual void schedule_reconciliation(GroupId group, MonotonicTime time) = 0;
   // Runs it inside the call.
   virtual void reconcile_primary(GroupId group) = 0;
@@ -40,14 +40,15 @@ class ReplicaOwner {
 
 // What the replicas of one shard share.
 struct ReplicaContext {
-  const NodeOptions& options;
+  const HostOptions& options;
   io::EventLoop& loop;
   net::PeerNetwork& network;
   ReplicaCaller& caller;
   storage::ShardStore& store;
+  storage::SegmentCache& segment_cache;
   TransferLimiter& limiter;
   ReplicaOwner& owner;
-  // Each replica's share of NodeOptions::entry_cache_size.
+  // Each replica's share of HostOptions::entry_cache_size.
   std::size_t entry_cache_share = 0;
   // The lowest limit of any node in the cluster.
   std::size_t max_command_size = 0;
@@ -66,4 +67,4 @@ struct ReplicaContext {
   TransferStatistics statistics;
 };
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

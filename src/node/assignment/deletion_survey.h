@@ -1,6 +1,7 @@
 #pragma once
 
 #include "node/node_services.h"
+#include "node/options.h"
 #include "replica/host/hosted_replica.h"
 
 namespace vrlog::node {

@@ -1,14 +1,11 @@
 #include "node/assignment/lost_epochs.h"
 
 #include "partition/command.h"
+#include "replica/host/min_leader_epoch.h"
 
 namespace vrlog::node {
 namespace {
 
-// Covers the view changes that a restored control group has forgotten too.
-constexpr std::uint32_t kLostEpochMargin = 10'000;
-// Leaves room for later view changes.
-constexpr std::uint32_t kMaxMinEpoch = 2'000'000'000;
 constexpr std::chrono::sys_days kClockOrigin = std::chrono::year(2026) / 1 / 1;
 // The highest format of the first release that derives a leader epoch from the view.
 constexpr FormatVersion kFirstSkippingVersion{7};
@@ -19,13 +16,9 @@ View choose_view_after_loss(LeaderEpoch known_epoch, FormatVersion version, Wall
   std::int64_t epoch = known_epoch.value;
   // Only the clock tells two restores of a whole cluster from the same backup apart.
   if (version >= partition::RaiseEpochCommand::kFirstVersion)
-    epoch = std::max(epoch, std::min<std::int64_t>((now - kClockOrigin) / 1s, kMaxMinEpoch / 2));
-  return View{static_cast<std::uint32_t>(epoch) + kLostEpochMargin};
-}
-
-LeaderEpoch derive_min_leader_epoch(View view) {
-  if (view.value < kLostEpochMargin) return {};
-  return LeaderEpoch{static_cast<std::int32_t>(std::min(view.value, kMaxMinEpoch))};
+    epoch = std::max(epoch,
+                     std::min<std::int64_t>((now - kClockOrigin) / 1s, replica::kMaxMinEpoch / 2));
+  return View{static_cast<std::uint32_t>(epoch) + replica::kLostEpochMargin};
 }
 
 std::set<NodeId> list_members_without_epoch_skip(const control::ClusterMetadata& metadata,
@@ -40,8 +33,8 @@ std::set<NodeId> list_members_without_epoch_skip(const control::ClusterMetadata&
 }
 
 bool has_skipped_epochs(LeaderEpoch epoch, LeaderEpoch later_epoch) {
-  return std::cmp_greater_equal(later_epoch.value, kLostEpochMargin) &&
-         std::cmp_greater(later_epoch - epoch, kLostEpochMargin / 10);
+  return std::cmp_greater_equal(later_epoch.value, replica::kLostEpochMargin) &&
+         std::cmp_greater(later_epoch - epoch, replica::kLostEpochMargin / 10);
 }
 
 }  // namespace vrlog::node

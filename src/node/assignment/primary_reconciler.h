@@ -2,6 +2,7 @@
 
 #include "control/metadata.h"
 #include "control/reports.h"
+#include "node/options.h"
 #include "replica/host/hosted_replica.h"
 #include "replica/lifecycle/removal_check.h"
 
@@ -11,8 +12,8 @@ namespace vrlog::node {
 // and preferred primary. It exists while the replica is the primary of one view.
 class PrimaryReconciler {
  public:
-  PrimaryReconciler(ReplicaContext& context, HostedReplica& replica)
-      : context_(context), replica_(replica) {}
+  PrimaryReconciler(const NodeOptions& options, ReplicaContext& context, HostedReplica& replica)
+      : context_(context), options_(options), replica_(replica) {}
 
   // known_leader is the group's entry in the leader table, or null.
   void reconcile_group(const control::ClusterMetadata& metadata,
@@ -49,7 +50,7 @@ class PrimaryReconciler {
                          Duration delay, MonotonicTime now);
 
   ReplicaContext& context_;
-  const NodeOptions& options_ = context_.options;
+  const NodeOptions& options_;
   HostedReplica& replica_;
   control::GroupReport report_;
   MonotonicTime next_size_report_time_ = MonotonicTime::min();

@@ -4,6 +4,7 @@
 
 #include "base/lifetime.h"
 #include "control/metadata.h"
+#include "node/options.h"
 #include "replica/transfer/replica_caller.h"
 #include "vsr/replica.h"
 #include "vsr/state_machine.h"

@@ -22,7 +22,7 @@ HealthMonitor::HealthMonitor(const NodeOptions& options, net::ProcessId process_
       agent_(agent),
       on_change_(std::move(on_change)) {}
 
-void HealthMonitor::handle_tick(const PeerSender& sender) {
+void HealthMonitor::handle_tick(const net::PeerSender& sender) {
   const MonotonicTime now = shards_.loop.get_monotonic_time();
   meter_.record_tick(now);
   if (++tick_count_ * options_.tick_interval % options_.heartbeat_interval >=
@@ -107,7 +107,7 @@ void HealthMonitor::update_state(const HealthReport& local_report, MonotonicTime
   on_change_();
 }
 
-void HealthMonitor::send_reports(const PeerSender& sender, const HealthReport& local_report,
+void HealthMonitor::send_reports(const net::PeerSender& sender, const HealthReport& local_report,
                                  MonotonicTime now) {
   const std::set<NodeId> delayed_nodes =
       list_delayed_peers(peers_, options_.slow_node_threshold, now);

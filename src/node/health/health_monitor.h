@@ -15,7 +15,7 @@ class HealthMonitor {
                 const control::Agent& agent, Task on_change);
 
   // Runs in the shard's tick, so that a report shares a packet with the heartbeats.
-  void handle_tick(const PeerSender& sender);
+  void handle_tick(const net::PeerSender& sender);
   void handle_report(const net::FrameSource& source, HealthReport report);
 
   bool is_slow() const { return state_.is_slow(); }
@@ -32,7 +32,8 @@ class HealthMonitor {
   // primary explain its latencies. They would slow the next one down as well.
   bool detect_control_load(const HealthReport& local_report, MonotonicTime now);
   void update_state(const HealthReport& local_report, MonotonicTime now);
-  void send_reports(const PeerSender& sender, const HealthReport& local_report, MonotonicTime now);
+  void send_reports(const net::PeerSender& sender, const HealthReport& local_report,
+                    MonotonicTime now);
   void publish_congested_peers();
   bool should_probe_disk(MonotonicTime now) const;
 

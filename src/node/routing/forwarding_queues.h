@@ -4,8 +4,8 @@
 #include <list>
 #include <map>
 
-#include "node/peer_sender.h"
-#include "node/routing/messages.h"
+#include "net/peer_sender.h"
+#include "replica/host/routed_messages.h"
 
 namespace vrlog::node {
 
@@ -16,7 +16,8 @@ namespace vrlog::node {
 // others.
 class ForwardingQueues {
  public:
-  ForwardingQueues(io::EventLoop& loop, const PeerSender& peers) : loop_(loop), peers_(peers) {}
+  ForwardingQueues(io::EventLoop& loop, const net::PeerSender& peers)
+      : loop_(loop), peers_(peers) {}
 
   void send_requests(NodeId node, std::vector<RoutedRequest>& requests);
   void send_replies(net::ConnectionId connection, std::vector<RoutedReply>& replies);
@@ -40,7 +41,7 @@ class ForwardingQueues {
   void schedule_flush();
 
   io::EventLoop& loop_;
-  const PeerSender& peers_;
+  const net::PeerSender& peers_;
   // Neither holds an empty queue.
   std::map<NodeId, std::deque<RoutedRequest>> requests_;
   std::map<net::ConnectionId, ReplyQueue> replies_;

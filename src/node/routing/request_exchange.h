@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "node/routing/forwarding_queues.h"
-#include "node/routing/outbox.h"
+#include "replica/host/outbox.h"
 
 namespace vrlog::node {
 
@@ -21,7 +21,7 @@ class RequestHandler {
 // Carries one shard's requests to a named node, in order and in batches, and their replies back.
 class RequestExchange {
  public:
-  RequestExchange(NodeId node_id, io::EventLoop& loop, const PeerSender& peers,
+  RequestExchange(NodeId node_id, io::EventLoop& loop, const net::PeerSender& peers,
                   RequestHandler& handler)
       : node_id_(node_id), loop_(loop), peers_(peers), handler_(handler) {}
 
@@ -54,7 +54,7 @@ class RequestExchange {
 
   NodeId node_id_;
   io::EventLoop& loop_;
-  const PeerSender& peers_;
+  const net::PeerSender& peers_;
   RequestHandler& handler_;
   ForwardingQueues forwarding_{loop_, peers_};
   // Indexed by shard.

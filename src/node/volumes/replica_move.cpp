@@ -218,7 +218,8 @@ void ReplicaMove::remove_source() {
                boot_.known_commit});
   if (source_ == nullptr) return start_target();
   source_->get_context().store.witness_replica(group_, {});
-  source_->get_context().store.remove_replica(group_, guard_step([this] { start_target(); }));
+  source_->delete_superseded_copy(group_, {.is_replaced = true},
+                                  guard_step([this] { start_target(); }));
 }
 
 void ReplicaMove::start_target() {
@@ -260,9 +261,12 @@ void ReplicaMove::cancel_move(std::string_view reason) {
   copier_.reset();
   const bool must_reopen =
       source_ != nullptr && (step_ == Step::kWritingTarget || step_ == Step::kMarkingSource);
+  const bool is_target_placeholder =
+      step_ != Step::kActivatingTarget && step_ != Step::kRemovingSource;
   step_ = must_reopen ? Step::kReopeningSource : Step::kFinished;
   if (target_ != nullptr)
-    std::exchange(target_, nullptr)->get_context().store.remove_replica(group_, nullptr);
+    std::exchange(target_, nullptr)
+        ->delete_superseded_copy(group_, {.is_empty = is_target_placeholder}, nullptr);
   if (!must_reopen) return;
   storage::ShardStore& store = source_->get_context().store;
   const auto reopen_source = [this] {

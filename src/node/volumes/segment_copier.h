@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "node/options.h"
 #include "replica/replica_context.h"
 
 namespace vrlog::node {

@@ -1,7 +1,7 @@
 #include "node/volumes/shard_replicas.h"
 
+#include "base/completion.h"
 #include "control/metadata_changes.h"
-#include "node/completion.h"
 #include "storage/sharding.h"
 
 namespace vrlog::node {
@@ -14,12 +14,12 @@ constexpr Duration kMinStallDuration = 1s;
 
 ShardReplicas::Part::Part(ShardReplicas& owner, const ShardVolume& source, std::uint64_t scrub_rate)
     : volume(source.volume),
-      replicas(owner.dependencies_,
+      follower(owner.dependencies_,
                {source.volume, source.loop, owner.limiter_, owner.founding_proof_},
                source.recovered),
       scrubber(std::in_place, replicas.get_context(), replicas, scrub_rate) {}
 
-ShardReplicas::ShardReplicas(const ReplicaSet::Dependencies& dependencies,
+ShardReplicas::ShardReplicas(const AssignmentFollower::Dependencies& dependencies,
                              const std::vector<ShardVolume>& volumes)
     : dependencies_(dependencies),
       limiter_(dependencies.loop, dependencies.options.transfer_rate / dependencies.shard_count) {
@@ -59,13 +59,28 @@ void ShardReplicas::apply_metadata(std::shared_ptr<const control::ClusterMetadat
   for (const auto& part : parts_) {
     part->replicas.get_context().rebalance_limiter =
         rebalance_rate > 0 ? &rebalance_limiter_ : nullptr;
-    part->replicas.apply_metadata(metadata_);
+    part->follower.apply_metadata(metadata_);
   }
   control::for_each_changed_group(previous.get(), *metadata_,
                                   std::bind_front(&ShardReplicas::place_replica, this));
-  const ReplicaSet& replicas = parts_.front()->replicas;
-  if (replicas.is_process_registered() && !replicas.is_closing())
+  const Part& first = *parts_.front();
+  if (first.follower.is_process_registered() && !first.replicas.is_closing())
     founding_proof_.establish_proof(metadata_->version);
+}
+
+void ShardReplicas::update_format_policies() const {
+  for (const auto& part : parts_) {
+    part->replicas.for_each_replica(
+        [&](HostedReplica& replica) { part->follower.update_format_policy(replica); });
+  }
+}
+
+std::optional<GroupId> ShardReplicas::find_full_producer_table() const {
+  for (const auto& part : parts_) {
+    if (const std::optional<GroupId> group = part->follower.find_full_producer_table())
+      return group;
+  }
+  return std::nullopt;
 }
 
 void ShardReplicas::place_replica(GroupId group, const control::Assignment* assignment) {
@@ -195,7 +210,7 @@ void ShardReplicas::reconcile_standbys() {
   for (const GroupId group : standbys_.list_groups()) {
     if (ReplicaSet* active_set = search_sets(
             [group](ReplicaSet& set) { return set.has_group(group) ? &set : nullptr; })) {
-      standbys_.reconcile_standby(group, *active_set, metadata_->find_assignment(group));
+      standbys_.reconcile_standby(group, *active_set);
     } else if (abandoned_parts_.empty()) {
       // The member was removed, so the standby's set will remove it too.
       standbys_.start_standby(group);

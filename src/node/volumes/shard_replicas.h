@@ -1,5 +1,7 @@
 #pragma once
 
+#include "node/assignment/assignment_follower.h"
+#include "node/statistics.h"
 #include "node/volumes/volume_balancer.h"
 #include "replica/lifecycle/replica_set.h"
 #include "replica/lifecycle/standby_replicas.h"
@@ -19,7 +21,7 @@ struct ShardVolume {
 // Methods without a comment combine those of ReplicaSet.
 class ShardReplicas {
  public:
-  ShardReplicas(const ReplicaSet::Dependencies& dependencies,
+  ShardReplicas(const AssignmentFollower::Dependencies& dependencies,
                 const std::vector<ShardVolume>& volumes);
 
   Result<> open_replicas(const std::vector<ShardVolume>& volumes);
@@ -64,6 +66,8 @@ class ShardReplicas {
   auto find_problem(absl::FunctionRef<bool(GroupId)> is_relevant) const {
     return search_sets([&](const ReplicaSet& set) { return set.find_problem(is_relevant); });
   }
+  std::optional<GroupId> find_full_producer_table() const;
+  void update_format_policies() const;
   bool are_all_disks_full() const {
     return !search_sets([](ReplicaSet& set) { return !set.get_context().store.is_disk_full(); });
   }
@@ -88,7 +92,8 @@ class ShardReplicas {
     Part(ShardReplicas& owner, const ShardVolume& source, std::uint64_t scrub_rate);
 
     Volume& volume;
-    ReplicaSet replicas;
+    AssignmentFollower follower;
+    ReplicaSet& replicas = follower.get_replicas();
     std::optional<Scrubber> scrubber;
     // This shard's share of VolumeStatus::replica_count.
     std::int64_t published_replica_count = 0;
@@ -108,7 +113,7 @@ class ShardReplicas {
   void reconcile_standbys();
   void detect_stalls(MonotonicTime now);
 
-  ReplicaSet::Dependencies dependencies_;
+  AssignmentFollower::Dependencies dependencies_;
   TransferLimiter limiter_;
   TransferLimiter rebalance_limiter_{dependencies_.loop, 0};
   FoundingProof founding_proof_;

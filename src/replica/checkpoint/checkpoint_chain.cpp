@@ -2,7 +2,7 @@
 
 #include "base/probe.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 void CheckpointChain::add_link(std::size_t size) {
   if (base_size == 0) {
@@ -43,4 +43,4 @@ Result<CheckpointChain> load_checkpoint(vsr::StateMachine& machine,
   return chain;
 }
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

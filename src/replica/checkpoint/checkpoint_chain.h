@@ -3,7 +3,7 @@
 #include "replica/transfer/messages.h"
 #include "storage/checkpoint_format.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 // The last checkpoint that a replica wrote or booted from: one base, and then deltas.
 struct CheckpointChain {
@@ -25,4 +25,4 @@ Result<CheckpointChain> load_checkpoint(vsr::StateMachine& machine,
                                         const storage::RecoveredCheckpoint& checkpoint,
                                         const ReplicaSnapshot& snapshot);
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

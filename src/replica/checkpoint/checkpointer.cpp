@@ -5,10 +5,10 @@
 #include "format/features.h"
 #include "replica/host/hosted_replica.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 namespace {
 
-// These are relative to NodeOptions::max_inline_snapshot_size.
+// These are relative to HostOptions::max_inline_snapshot_size.
 constexpr std::size_t kLargeSnapshotFactor = 16;
 constexpr std::size_t kMinChainedSnapshotDivisor = 8;
 constexpr Duration kPermitRetryInterval = 10ms;
@@ -123,6 +123,12 @@ void Checkpointer::request_checkpoint() {
 void Checkpointer::rewrite_checkpoint() {
   is_rewrite_requested_ = is_base_requested_ = true;
   request_checkpoint();
+}
+
+bool Checkpointer::has_standalone_checkpoint() const {
+  const vsr::Replica& protocol = replica_.get_protocol();
+  return !is_busy() && protocol.get_durable_state().checkpoint.entry == protocol.get_applied_id() &&
+         !context_.store.is_checkpoint_in_log(replica_.get_group());
 }
 
 void Checkpointer::write_standalone_checkpoint() {
@@ -302,4 +308,4 @@ void Checkpointer::handle_state_durable() {
   }
 }
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

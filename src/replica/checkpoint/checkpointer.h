@@ -4,7 +4,7 @@
 #include "replica/checkpoint/checkpoint_chain.h"
 #include "replica/replica_context.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 // Takes one replica's checkpoints: snapshot, sync or carry the records, write it, and name it in
 // the durable record.
@@ -27,6 +27,8 @@ class Checkpointer {
   void rewrite_checkpoint();
   // The same, as a file in the replica's directory.
   void write_standalone_checkpoint();
+  // Whether the replica's own directory holds a durable checkpoint of every applied entry.
+  bool has_standalone_checkpoint() const;
   void cancel_checkpoints();
   // Lets the first checkpoint be a delta of the one that the replica has booted from.
   void continue_chain(CheckpointChain chain);
@@ -104,4 +106,4 @@ storage::RecoveredCheckpoint encode_checkpoint(const ReplicaSnapshot& snapshot);
 // Returns the applied state with its annex, so that opening it reads no checkpoint file.
 storage::RecoveredCheckpoint capture_checkpoint(HostedReplica& replica);
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -2,7 +2,7 @@
 
 #include "replica/transfer/transfer_limiter.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 namespace {
 
 // A tenth of the rate of encoding, because a node also encodes for the primaries of its peers.
@@ -56,4 +56,4 @@ void SnapshotScheduler::release_in_background(std::shared_ptr<const void> object
   });
 }
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -4,7 +4,7 @@
 #include "io/event_loop.h"
 #include "replica/schedule/pacer.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 // Spreads over time the work that the replicas of one shard do on their whole state.
 class SnapshotScheduler {
@@ -37,4 +37,4 @@ class SnapshotScheduler {
   std::unique_ptr<io::DiskQueue> release_queue_;
 };
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

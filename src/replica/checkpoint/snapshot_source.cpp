@@ -1,6 +1,6 @@
 #include "replica/checkpoint/snapshot_source.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 std::uint64_t SnapshotSource::add_snapshot(ReplicaSnapshot snapshot) {
   // A counter would repeat in the donor's next process.
@@ -27,4 +27,4 @@ Result<ReadSnapshotPart::Reply> SnapshotSource::read_part(const ReadSnapshotPart
                                  .snapshot = std::move(snapshot)};
 }
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -5,7 +5,7 @@
 #include "io/event_loop.h"
 #include "replica/transfer/messages.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 // Keeps each snapshot that a peer reads in parts, until its last part or a timeout.
 class SnapshotSource {
@@ -26,4 +26,4 @@ class SnapshotSource {
   std::map<std::uint64_t, RetainedSnapshot> snapshots_;
 };
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

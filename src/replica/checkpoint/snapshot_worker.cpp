@@ -3,7 +3,7 @@
 #include "base/checksum.h"
 #include "format/features.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 std::size_t estimate_digest_size(const vsr::StateMachine& machine, FormatVersion version) {
   return !has_feature(version, Feature::kIncrementalState) ? machine.estimate_snapshot_size(version)
@@ -76,4 +76,4 @@ void SnapshotWorker::load_snapshot(vsr::StateMachine& machine, const ReplicaSnap
           });
 }
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

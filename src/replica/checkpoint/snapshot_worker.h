@@ -3,7 +3,7 @@
 #include "replica/replica_context.h"
 #include "replica/transfer/messages.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 // Encodes, hashes and loads one replica's large snapshots off the event loop. It works on frozen
 // copies, so the replica keeps applying entries, except during a load.
@@ -54,4 +54,4 @@ class SnapshotWorker {
 // Returns the bytes that a state digest of machine must encode.
 std::size_t estimate_digest_size(const vsr::StateMachine& machine, FormatVersion version);
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

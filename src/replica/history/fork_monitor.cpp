@@ -1,13 +1,13 @@
 #include "replica/history/fork_monitor.h"
 
+#include "base/completion.h"
 #include "base/log.h"
 #include "base/probe.h"
-#include "control/reports.h"
-#include "node/completion.h"
 #include "replica/host/hosted_replica.h"
 #include "storage/replica_files.h"
+#include "vsr/wait_reasons.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 namespace {
 
 // In failure timeouts.
@@ -23,7 +23,7 @@ std::string describe_fork(const vsr::Fork& fork) {
       "{}: its committed history up to op={} differs from that of node {}, and it keeps its data; "
       "copy records with `vrlog partition salvage --from-node`, then run `vrlog node "
       "resolve-forks`",
-      control::kForkProblemPrefix, fork.op, fork.peer);
+      vsr::kForkProblemPrefix, fork.op, fork.peer);
 }
 
 ForkMonitor::ForkMonitor(ReplicaContext& context, HostedReplica& replica)
@@ -103,10 +103,15 @@ void ForkMonitor::verify_peer(NodeId peer, Function<void(Result<>)> on_done) {
       });
 }
 
-bool ForkMonitor::may_discard_log(NodeId primary) {
-  if (replica_.get_protocol().get_fork()) return false;
-  if (context_.loop.get_monotonic_time() < discard_deadline_) return true;
-  if (primary == NodeId{} || std::exchange(is_verifying_primary_, true)) return false;
+bool ForkMonitor::is_history_verified() const {
+  return !replica_.get_protocol().get_fork() &&
+         context_.loop.get_monotonic_time() < discard_deadline_;
+}
+
+void ForkMonitor::verify_history(NodeId primary) {
+  if (replica_.get_protocol().get_fork() || is_history_verified() || primary == NodeId{} ||
+      std::exchange(is_verifying_primary_, true))
+    return;
   compare_before_discard(primary, [this, primary](const Result<Ancestry>& ancestry) {
     is_verifying_primary_ = false;
     if (!ancestry) return;
@@ -114,7 +119,6 @@ bool ForkMonitor::may_discard_log(NodeId primary) {
     discard_deadline_ = context_.loop.get_monotonic_time() +
                         (kDiscardTimeoutFactor * context_.options.replica.failure_timeout);
   });
-  return false;
 }
 
 void ForkMonitor::verify_digest(const vsr::RecordDigest& digest, std::shared_ptr<void> call_guard) {
@@ -287,4 +291,4 @@ void ForkMonitor::resume_replica(const Tally& tally) {
       }));
 }
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

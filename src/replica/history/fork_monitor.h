@@ -5,7 +5,7 @@
 #include "replica/history/history_comparer.h"
 #include "vsr/fork.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 // Looks for a difference between one replica's committed history and its peers', decides whether
 // this replica is the one that stops, and keeps it stopped until an operator resolves the fork.
@@ -16,9 +16,10 @@ class ForkMonitor {
   // Fails unless peer answers and is not known to have another history. It precedes each use of a
   // peer's records or snapshot.
   void verify_peer(NodeId peer, Function<void(Result<>)> on_done);
-  // Returns true once the serving primary is verified, so that the log may be discarded. The caller
-  // repeats the call until then. If the histories differ, the replica stops.
-  bool may_discard_log(NodeId primary);
+  // Compares the log with that of the serving primary. If the histories differ, the replica stops.
+  void verify_history(NodeId primary);
+  // Whether verify_history has succeeded recently, so that the log may be discarded.
+  bool is_history_verified() const;
   // Compares records that the scrubber has read with those of another member. It keeps
   // call_guard until that member has answered.
   void verify_digest(const vsr::RecordDigest& digest, std::shared_ptr<void> call_guard);
@@ -87,4 +88,4 @@ class ForkMonitor {
 // The reason that `node status`, `cluster status` and `cluster verify` give for a stopped replica.
 std::string describe_fork(const vsr::Fork& fork);
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -4,7 +4,7 @@
 #include "replica/host/hosted_replica.h"
 #include "replica/transfer/lost_range.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 namespace {
 
 // A producer that repeats its last batch in the other history makes only the last batches equal.
@@ -77,4 +77,4 @@ void HistoryComparer::compare_range(NodeId peer, vsr::OffsetRange range, Callbac
                                lifetime_.guard_callback(std::move(on_reply)));
 }
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

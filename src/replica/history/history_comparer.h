@@ -3,7 +3,7 @@
 #include "base/lifetime.h"
 #include "replica/replica_context.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 // Compares one replica's committed history with a peer's, and changes nothing. An error means that
 // the peer did not answer. No callback runs inside the call that takes it.
@@ -29,4 +29,4 @@ class HistoryComparer {
   Lifetime lifetime_;
 };
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

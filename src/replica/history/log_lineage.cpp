@@ -1,6 +1,6 @@
 #include "replica/history/log_lineage.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 Lineage::ViewStart Lineage::find_view_start(Op op) const {
   const auto next = std::ranges::upper_bound(view_starts, op, {},
@@ -37,4 +37,4 @@ Ancestry compare_lineages(const Lineage& left, const Lineage& right) {
                                                                         : Ancestry::kUnknown;
 }
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

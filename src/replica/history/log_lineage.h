@@ -4,7 +4,7 @@
 
 #include "format/entry.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 // A summary of a committed log that outlives its entries, and shows whether one log is a prefix of
 // another. One process prepares all entries from one kViewStart entry to the next, in one chain. So
@@ -53,4 +53,4 @@ enum class Ancestry : std::uint8_t {
 
 Ancestry compare_lineages(const Lineage& left, const Lineage& right);
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -2,7 +2,7 @@
 
 #include "storage/segment/segment_file.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 void checksum_records(vsr::RecordStore& records, ChecksumRecords arguments,
                       Function<void(Result<ChecksumRecords::Reply>)> on_done, Checksum seed) {
@@ -26,4 +26,4 @@ void checksum_records(vsr::RecordStore& records, ChecksumRecords arguments,
   records.verify_chunk(range, range.end - range.start == 1 ? 1 : kReadSize, std::move(on_chunk));
 }
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -3,7 +3,7 @@
 #include "storage/replica_files.h"
 #include "vsr/staged_entries.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 SurvivingLog::SurvivingLog(const storage::RecoveredReplica& replica)
     : has_state_(replica.state.has_value()),
@@ -57,4 +57,4 @@ Result<> SurvivingLog::write_archive(io::Disk& disk, const std::string& replica_
                                   {checkpoint_parts_, is_unverified});
 }
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -3,7 +3,7 @@
 #include "replica/history/log_lineage.h"
 #include "storage/data_directory.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 // What the WAL and the checkpoint log still have of a replica that cannot run.
 class SurvivingLog {
@@ -36,4 +36,4 @@ class SurvivingLog {
   format::EntryId head_;
 };
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

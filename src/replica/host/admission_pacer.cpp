@@ -1,6 +1,6 @@
 #include "replica/host/admission_pacer.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 namespace {
 
 // The delay rises from zero to kMaxDelay between these loads.
@@ -47,4 +47,4 @@ void AdmissionPacer::release_waiters() {
   waiters_.clear_and_dispose([](Waiter* waiter) { waiter->on_released(); });
 }
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

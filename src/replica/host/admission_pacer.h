@@ -4,7 +4,7 @@
 
 #include "io/event_loop.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 // Holds the small requests of a saturated shard briefly, and releases those of all its groups
 // together. Entries, WAL writes and sends become fewer and larger on every member, which saves more
@@ -41,4 +41,4 @@ class AdmissionPacer {
   std::int64_t request_count_ = 0;
 };
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

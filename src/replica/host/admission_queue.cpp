@@ -1,16 +1,6 @@
 #include "replica/host/admission_queue.h"
 
-#include "partition/requests.h"
-
-namespace vrlog::node {
-namespace {
-
-bool is_read(const RoutedRequest& routed) {
-  return routed.group.topic >= kFirstUserTopic &&
-         partition::Operation{routed.request.operation} == partition::Operation::kFetch;
-}
-
-}  // namespace
+namespace vrlog::replica {
 
 void AdmissionQueue::set_location(PrimaryLocation location) {
   if (location.token != location_.token) {
@@ -32,7 +22,7 @@ void AdmissionQueue::add_request(RoutedRequest& routed, ReplyAddress reply_addre
   if (routed.token == AdmissionToken{}) {
     probes_.push_back(std::move(reply_address));
     if (is_location_final()) answer_probes();
-  } else if (routed.token == location_.token && is_read(routed)) {
+  } else if (routed.token == location_.token && type_.is_read(routed.request)) {
     reads_.push_back({std::move(routed.request), std::move(reply_address)});
   } else if (routed.token == location_.token) {
     requests_.push_element({std::move(routed.request), std::move(reply_address)});
@@ -51,4 +41,4 @@ bool AdmissionQueue::is_location_final() const {
          (location_.node != NodeId{} && location_.node != node_id_);
 }
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

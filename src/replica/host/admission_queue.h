@@ -3,9 +3,10 @@
 #include <vector>
 
 #include "base/ring_queue.h"
-#include "node/routing/outbox.h"
+#include "replica/group_type.h"
+#include "replica/host/outbox.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 // The requests that wait for a primary's state machine, and the probes that wait for a primary.
 class AdmissionQueue {
@@ -15,7 +16,7 @@ class AdmissionQueue {
     ReplyAddress reply_address;
   };
 
-  explicit AdmissionQueue(NodeId node_id) : node_id_(node_id) {}
+  AdmissionQueue(NodeId node_id, const GroupType& type) : node_id_(node_id), type_(type) {}
 
   // location has a token while this replica leads. A change of token refuses all waiting requests.
   void set_location(PrimaryLocation location);
@@ -26,7 +27,7 @@ class AdmissionQueue {
   void answer_probes();
 
   RingQueue<WaitingRequest>& get_requests() { return requests_; }
-  // Fetch requests, which propose nothing and so need not wait for the pipeline or the WAL.
+  // See GroupType::is_read.
   std::vector<WaitingRequest>& get_reads() { return reads_; }
 
  private:
@@ -34,10 +35,11 @@ class AdmissionQueue {
   bool is_location_final() const;
 
   NodeId node_id_;
+  const GroupType& type_;
   PrimaryLocation location_;
   RingQueue<WaitingRequest> requests_;
   std::vector<WaitingRequest> reads_;
   std::vector<ReplyAddress> probes_;
 };
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -4,11 +4,10 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "format/features.h"
-#include "node/assignment/lost_epochs.h"
-#include "partition/command.h"
+#include "replica/host/min_leader_epoch.h"
 #include "storage/replica_files.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 namespace {
 
 // The bytes of request bodies that share one entry. A larger request gets an entry of its own.
@@ -28,33 +27,41 @@ Lineage get_snapshot_lineage(const ReplicaSnapshot& snapshot) {
 
 }  // namespace
 
-HostedReplica::HostedReplica(ReplicaContext& context, vsr::BootState boot)
+HostedReplica::HostedReplica(ReplicaContext& context, const GroupType& type, vsr::BootState boot)
     : context_(context),
+      type_(type),
       group_(boot.durable.group),
       replica_(context.options.replica, *this, std::move(boot)),
-      admission_(context.options.node_id),
+      admission_(context.options.node_id, type),
       checkpointer_(context, *this) {}
 
 Result<std::unique_ptr<HostedReplica>> HostedReplica::open_replica(
-    ReplicaContext& context, vsr::BootState boot,
-    const std::optional<storage::RecoveredCheckpoint>& checkpoint, MachineFactory create_machine) {
+    ReplicaContext& context, const GroupType& type, vsr::BootState boot,
+    const std::optional<storage::RecoveredCheckpoint>& checkpoint) {
+  const GroupId group = boot.durable.group;
+  const bool has_segments = !boot.is_new || checkpoint;
   ReplicaSnapshot snapshot;
   CheckpointAnnex annex;
   if (checkpoint) {
     snapshot = TRY(format::decode_value<ReplicaSnapshot>(checkpoint->content, checkpoint->version));
     const Buffer bytes =
-        checkpoint->annex
-            ? *checkpoint->annex
-            : TRY(storage::read_checkpoint_annex(
-                  context.loop.get_disk(), context.store.get_replica_directory(boot.durable.group),
-                  boot.durable.checkpoint));
+        checkpoint->annex ? *checkpoint->annex
+                          : TRY(storage::read_checkpoint_annex(
+                                context.loop.get_disk(), context.store.get_replica_directory(group),
+                                boot.durable.checkpoint));
     annex = format::decode_value<CheckpointAnnex>(bytes, checkpoint->version).value_or(annex);
     snapshot.lineage = annex.lineage;
   }
   boot.applied = snapshot.protocol_state;
   boot.boot_id = context.loop.generate_random();
-  std::unique_ptr<HostedReplica> hosted(new HostedReplica(context, std::move(boot)));
-  hosted->machine_ = TRY(create_machine(static_cast<vsr::StateMachineHost&>(*hosted)));
+  std::unique_ptr<HostedReplica> hosted(new HostedReplica(context, type, std::move(boot)));
+  hosted->machine_ =
+      TRY(type.create_machine({.group = group,
+                               .host = *hosted,
+                               .segment_directory = context.store.get_segment_directory(group),
+                               .segment_cache = context.segment_cache,
+                               .has_segments = has_segments,
+                               .checkpoint = checkpoint}));
   if (vsr::RecordStore* records = hosted->machine_->get_record_store()) {
     records->remove_unlisted_files(annex.record_files, snapshot.end_offset);
   }
@@ -493,8 +500,7 @@ bool HostedReplica::skip_lost_leader_epochs() {
   constexpr std::int32_t kMaxEntryCount = 1000;
   const std::optional<LeaderEpoch> epoch = machine_->find_client_epoch();
   const FormatVersion version = replica_.get_format_version();
-  if (!epoch || *epoch >= get_min_leader_epoch() ||
-      version >= partition::RaiseEpochCommand::kFirstVersion)
+  if (!epoch || *epoch >= get_min_leader_epoch() || has_feature(version, Feature::kMinLeaderEpoch))
     return true;
   if (!replica_.can_propose() || replica_.get_status().head > replica_.get_applied_id().op)
     return false;
@@ -634,4 +640,4 @@ void HostedReplica::propose_entry(format::EntryKind kind, Buffer body, std::uint
   schedule_advance();
 }
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -19,19 +19,16 @@
 #include "replica/transfer/state_transfer.h"
 #include "vsr/replica.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 // Runs one vsr::Replica: performs its I/O, applies its entries to the state machine, and passes
 // requests to the state machine while it leads.
 class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
  public:
-  using MachineFactory =
-      absl::FunctionRef<Result<std::unique_ptr<vsr::StateMachine>>(vsr::StateMachineHost&)>;
-
   // checkpoint is the file that boot.durable names, if any. It supplies boot.applied.
   static Result<std::unique_ptr<HostedReplica>> open_replica(
-      ReplicaContext& context, vsr::BootState boot,
-      const std::optional<storage::RecoveredCheckpoint>& checkpoint, MachineFactory create_machine);
+      ReplicaContext& context, const GroupType& type, vsr::BootState boot,
+      const std::optional<storage::RecoveredCheckpoint>& checkpoint);
 
   // Passes an event to the protocol as event(replica, now), and acts on its consequences.
   void send_event(auto event) {
@@ -88,6 +85,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   Lineage get_lineage() const;
 
   GroupId get_group() const { return group_; }
+  const GroupType& get_type() const { return type_; }
   bool is_leading() const { return leading_view_.has_value(); }
   vsr::Log take_log() { return replica_.take_log(); }
   // Precedes close_replica, which leaves the outcome of any pending proposal unknown.
@@ -121,7 +119,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   // It only advances. A replica that is finishing admits no request.
   enum class Lifecycle : std::uint8_t { kServing, kFinishing, kClosed };
 
-  HostedReplica(ReplicaContext& context, vsr::BootState boot);
+  HostedReplica(ReplicaContext& context, const GroupType& type, vsr::BootState boot);
 
   // vsr::Effects
   void send_frame(NodeId node, const Buffer& frame) override;
@@ -183,6 +181,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
                      vsr::ProposalCallback on_outcome);
 
   ReplicaContext& context_;
+  const GroupType& type_;
   GroupId group_;
   vsr::Replica replica_;
   std::unique_ptr<vsr::StateMachine> machine_;
@@ -230,4 +229,4 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   Lifetime lifetime_;
 };
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -2,7 +2,7 @@
 
 #include "base/probe.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 void ProposalTracker::add_proposal(format::EpochView view, format::EntryId entry,
                                    vsr::ProposalCallback on_outcome) {
@@ -50,4 +50,4 @@ void ProposalTracker::complete_first(vsr::Outcome outcome) {
   on_outcome(outcome);
 }
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

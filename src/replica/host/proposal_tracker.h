@@ -5,7 +5,7 @@
 
 #include "vsr/state_machine.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 // Finds the outcome of each entry that a replica proposed, also after its view has ended.
 // Only resolve_proposals, finish_leadership_check and abandon_proposals run callbacks.
@@ -51,4 +51,4 @@ class ProposalTracker {
   std::size_t checked_barrier_count_ = 0;
 };
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -2,7 +2,7 @@
 
 #include "base/log.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 namespace {
 
 // With one call in each reconciliation, a member reads at most 160 MiB/s for a group.
@@ -92,4 +92,4 @@ void RemovalCheck::read_records(const format::Member& member, TransferLimiter::P
       lifetime_.guard_callback(std::move(on_reply)));
 }
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -2,7 +2,7 @@
 
 #include "replica/host/hosted_replica.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 // Decides, on a primary, whether a reconfiguration may drop a node's copy of the group. Each member
 // that remains must first read back its records. A read that finds damage starts a repair, for
@@ -41,4 +41,4 @@ class RemovalCheck {
   Lifetime lifetime_;
 };
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -1,9 +1,8 @@
 #include "replica/lifecycle/replica_set.h"
 
 #include "format/entry_limits.h"
-#include "vsr/wait_reasons.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 namespace {
 
 constexpr std::size_t kMinLargeReplicaCount = 1000;
@@ -22,7 +21,7 @@ ReplicaSet::ReplicaSet(const Dependencies& dependencies, const Resources& resour
     : dependencies_(dependencies),
       store_(resources.loop, recovered, *this),
       volume_(resources.volume),
-      founding_proof_(resources.founding_proof),
+      source_(resources.source),
       segment_cache_(
           resources.loop, dependencies.options.segments,
           [this](std::size_t size) { store_.report_segment_write(size); },
@@ -32,6 +31,7 @@ ReplicaSet::ReplicaSet(const Dependencies& dependencies, const Resources& resour
                .network = dependencies.network,
                .caller = dependencies.caller,
                .store = store_,
+               .segment_cache = segment_cache_,
                .limiter = resources.limiter,
                .owner = *this,
                .entry_cache_share = dependencies.options.entry_cache_size,
@@ -79,21 +79,7 @@ void ReplicaSet::handle_fatal_error(const Error& error) {
                              (error.code != ErrorCode::kUnsupportedVersion &&
                               error.message.find(volume_.get_path()) != std::string::npos);
   if (is_disk_error) return volume_.report_failure(error);
-  dependencies_.node.stop_node(error);
-}
-
-void ReplicaSet::handle_heartbeat(NodeId sender, const vsr::Heartbeat& heartbeat) {
-  if (HostedReplica* replica = find_replica(heartbeat.group)) {
-    if (replica->is_suspended()) observe_departed_group(sender, heartbeat);
-    replica->handle_heartbeat(sender, heartbeat);
-    return;
-  }
-  const auto slot = slots_.find(heartbeat.group);
-  const auto* start_view = heartbeat.find_message<vsr::StartView>();
-  if (slot != slots_.end() && slot->second.state == SlotState::kUnusable && start_view != nullptr &&
-      start_view->is_serving) {
-    replace_unusable_replica(heartbeat.group, sender);
-  }
+  source_.stop_node(error);
 }
 
 GroupSweep& ReplicaSet::get_peer_sweep(NodeId node) {
@@ -143,12 +129,8 @@ void ReplicaSet::set_draining(bool is_draining) {
 }
 
 void ReplicaSet::update_willingness() {
-  const control::NodeInfo* node =
-      metadata_ ? metadata_->find_node(context_.options.node_id) : nullptr;
-  // `node drain` applies to the process that was registered then, and not to its successor.
-  const bool is_excluded =
-      node != nullptr && node->process_id == dependencies_.process_id && !node->can_lead();
-  const bool is_willing = !is_draining_ && !store_.is_disk_full() && !is_excluded;
+  const bool is_willing =
+      !is_draining_ && !store_.is_disk_full() && !source_.is_excluded_from_leading();
   if (std::exchange(is_willing_to_lead_, is_willing) == is_willing) return;
   willingness_timer_->cancel_timer();
   HostedReplica* control = find_replica(kControlGroup);
@@ -166,7 +148,7 @@ void ReplicaSet::sweep_willingness() {
   });
 }
 
-void ReplicaSet::update_repair_willingness(Slot& slot) {
+void ReplicaSet::update_repair_willingness(ReplicaSlot& slot) {
   const bool avoids_leading =
       slot.needs_repair &&
       (slot.avoids_leading || !slot.replica->get_protocol().get_leading_view());
@@ -185,69 +167,11 @@ void ReplicaSet::set_needs_repair(GroupId group, bool needs_repair) {
 }
 
 bool ReplicaSet::prepare_leading(HostedReplica& replica) {
-  if (replica.get_group().topic != kConsumerGroupTopic) return true;
-  std::unique_ptr<DeletionSurvey>& survey = slots_.at(replica.get_group()).deletion_survey;
-  if (!survey) survey = std::make_unique<DeletionSurvey>(context_, dependencies_.node, replica);
-  return survey->poll_members();
+  return slots_.at(replica.get_group()).follower->prepare_leading(replica);
 }
 
 void ReplicaSet::handle_primary_change(HostedReplica& replica) {
-  dependencies_.router.handle_primary_hint(replica.get_group(), replica.get_primary());
-  Slot& slot = slots_.at(replica.get_group());
-  update_reconciler(slot);
-  report_group(slot);
-}
-
-void ReplicaSet::update_reconciler(Slot& slot) {
-  const std::optional<format::EpochView> view = slot.replica->get_protocol().get_leading_view();
-  if (std::exchange(slot.reconciler_view, view) == view) return;
-  slot.reconciler.reset();
-  if (!view) return;
-  slot.reconciler.emplace(context_, *slot.replica);
-  // A restart permit waits for its first report on digests.
-  schedule_reconciliation(slot.replica->get_group(),
-                          context_.loop.get_monotonic_time() + context_.options.heartbeat_interval);
-}
-
-void ReplicaSet::report_group(Slot& slot) {
-  if (!slot.replica->is_leading() || !slot.reconciler) {
-    if (!std::exchange(slot.is_reported, false)) return;
-    if (slot.reconciler) slot.reconciler->reset_report();
-    dependencies_.node.call_agent([group = slot.replica->get_group()](control::Agent& agent) {
-      agent.withdraw_group(group);
-    });
-    return;
-  }
-  std::optional<control::GroupReport> report =
-      slot.reconciler->take_report(context_.loop.get_monotonic_time());
-  if (!report) return;
-  slot.is_reported = true;
-  dependencies_.node.call_agent([report = *std::move(report)](control::Agent& agent) mutable {
-    agent.report_group(std::move(report));
-  });
-}
-
-std::string ReplicaSet::describe_problem(const Slot& slot) {
-  if (slot.state == SlotState::kUnusable && slot.is_moved)
-    return "its move between disks was interrupted, and it waits for the other disk or a primary";
-  if (needs_loss_confirmation(slot)) {
-    return fmt::format(
-        "{}; if it is newer than a restored backup, `vrlog node confirm-restore` on this node "
-        "makes it an archive",
-        vsr::kUnusableWaitReason);
-  }
-  if (slot.unusable_segments && slot.unusable_segments->needs_salvage()) {
-    return fmt::format(
-        "{}; it has records that no running member has, which `vrlog partition salvage` copies",
-        vsr::kUnusableWaitReason);
-  }
-  if (slot.state == SlotState::kUnusable) return vsr::kUnusableWaitReason;
-  if (slot.state != SlotState::kRunning) return "its files are being created or removed";
-  const vsr::Replica& protocol = slot.replica->get_protocol();
-  if (const std::optional<vsr::Fork>& fork = protocol.get_fork()) return describe_fork(*fork);
-  if (slot.replica->is_voting()) return {};
-  const vsr::ReplicaStatus status = protocol.get_status();
-  return status.wait_reason.empty() ? "it is a learner" : status.wait_reason;
+  slots_.at(replica.get_group()).follower->handle_primary_change(replica);
 }
 
 std::optional<std::pair<GroupId, std::string>> ReplicaSet::find_problem(
@@ -255,7 +179,7 @@ std::optional<std::pair<GroupId, std::string>> ReplicaSet::find_problem(
   std::string problem;
   const auto has_problem = [&](const auto& entry) {
     problem_group_ = entry.first;
-    problem = describe_problem(entry.second);
+    problem = entry.second.describe_problem();
     return !problem.empty() && is_relevant(entry.first);
   };
   const auto previous = slots_.find(problem_group_);
@@ -264,17 +188,6 @@ std::optional<std::pair<GroupId, std::string>> ReplicaSet::find_problem(
     return std::pair(problem_group_, std::move(problem));
   }
   return std::nullopt;
-}
-
-bool ReplicaSet::refuses_new_producers(const Slot& slot) {
-  return slot.partition != nullptr && slot.replica->is_leading() &&
-         slot.partition->get_statistics().is_producer_table_full;
-}
-
-std::optional<GroupId> ReplicaSet::find_full_producer_table() const {
-  const auto found = running_.find(full_producer_group_);
-  if (found == running_.end() || !refuses_new_producers(*found->second.slot)) return std::nullopt;
-  return full_producer_group_;
 }
 
 void ReplicaSet::report_problems() {
@@ -290,7 +203,7 @@ void ReplicaSet::report_problems() {
     const auto slot = slots_.find(group);
     if (slot == slots_.end()) continue;
     if (slot->second.state == SlotState::kRunning) update_repair_willingness(slot->second);
-    std::string problem = describe_problem(slot->second);
+    std::string problem = slot->second.describe_problem();
     // Unlike the problems of find_problem, this one does not keep the replica from voting.
     if (problem.empty() && slot->second.needs_repair) problem = kRepairProblem;
     if (!problem.empty()) changes.emplace_hint(changes.end(), group, std::move(problem));
@@ -300,12 +213,10 @@ void ReplicaSet::report_problems() {
   for (const auto& [group, reason] : std::exchange(reported_problems_, changes)) {
     changes.try_emplace(group);
   }
-  dependencies_.node.call_agent([changes = std::move(changes)](control::Agent& agent) {
-    for (const auto& [group, reason] : changes) agent.report_replica_problem(group, reason);
-  });
+  source_.report_problems(std::move(changes));
 }
 
-void ReplicaSet::add_statistics(ShardStatistics& statistics) const {
+void ReplicaSet::add_statistics(ReplicaSetStatistics& statistics) const {
   statistics.storage = store_.get_statistics();
   statistics.segments = segment_cache_.get_statistics();
   statistics.transfers = context_.statistics;
@@ -326,4 +237,4 @@ void ReplicaSet::add_statistics(ShardStatistics& statistics) const {
   });
 }
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

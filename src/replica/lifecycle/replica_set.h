@@ -8,47 +8,30 @@
 #include <map>
 #include <ranges>
 
-#include "node/assignment/deletion_survey.h"
-#include "node/assignment/primary_reconciler.h"
-#include "node/assignment/topic_name_history.h"
-#include "node/cluster_view.h"
-#include "node/freshness/epoch_survey.h"
-#include "node/freshness/founding_proof.h"
-#include "node/node_services.h"
-#include "node/routing/router.h"
-#include "node/statistics.h"
-#include "node/volume.h"
-#include "partition/partition.h"
-#include "replica/host/hosted_replica.h"
-#include "replica/lifecycle/unusable_segments.h"
+#include "replica/lifecycle/replica_slot.h"
 #include "replica/schedule/entry_cache_budget.h"
 #include "replica/schedule/group_sweep.h"
 #include "replica/schedule/group_timers.h"
 #include "replica/schedule/tick_scheduler.h"
+#include "replica/statistics.h"
+#include "replica/volume.h"
 #include "storage/data_directory.h"
 #include "storage/segment/segment_cache.h"
 #include "vsr/node_monitor.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
-// One shard's store and replicas on one volume. It changes and removes replicas as the cluster
-// metadata says.
+// One shard's store and replicas on one volume. It gathers the facts for
+// plan_lifecycle_step, and performs the steps.
 class ReplicaSet final : storage::ShardListener, ReplicaOwner {
  public:
   using HeartbeatsByNode = std::map<NodeId, std::vector<vsr::Heartbeat>>;
 
   struct Dependencies {
-    const NodeOptions& options;
-    io::EventLoop& loop;
+    const HostOptions& options;
     net::PeerNetwork& network;
     ReplicaCaller& caller;
-    Router& router;
-    const ClusterView& view;
-    NodeServices& node;
     DiskId disk_id;
-    net::ProcessId process_id;
-    std::size_t shard_index = 0;
-    std::size_t shard_count = 1;
     // Sends the heartbeats of the replicas that a tick visits after handle_tick has returned.
     std::function<void(HeartbeatsByNode)> send_heartbeats;
   };
@@ -57,9 +40,10 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
     Volume& volume;
     // The shard's loop, with the volume's disk scheduler.
     io::EventLoop& loop;
-    // All sets of a shard share these two.
+    // All sets of a shard share it.
     TransferLimiter& limiter;
-    FoundingProof& founding_proof;
+    // The constructor does not call it.
+    AssignmentSource& source;
   };
 
   ReplicaSet(const Dependencies& dependencies, const Resources& resources,
@@ -67,16 +51,8 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
 
   // replica_lifecycle.cpp
   Result<> open_replicas(std::vector<storage::RecoveredReplica> recovered);
-  // The first call also starts the recovered replicas.
-  void apply_metadata(std::shared_ptr<const control::ClusterMetadata> metadata);
-  // Also creates the group's replica if the metadata assigns one and the set has none.
-  void reconcile_replica(GroupId group);
-  bool is_process_registered() const;
-  // Lets the waiting sole members resume, unless a later epoch is known.
-  void confirm_restore();
-  // Returns the unusable replicas that need a confirmation. Each becomes an archive, and is then
-  // treated as a replica that the backup lacked.
-  std::vector<GroupId> confirm_unusable_replicas();
+  // Starts those replicas. It follows the first metadata, and precedes every lifecycle step.
+  void start_replicas();
   // Closes every replica and the store. The set can then only be destroyed.
   void close_replicas(Task on_closed);
   // Follows close_replicas. Returns what would take long to destroy.
@@ -93,10 +69,28 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
                       const std::optional<storage::RecoveredCheckpoint>& checkpoint);
   // The replica must not run. Its records stay until a primary has them, and can be salvaged.
   void keep_unusable_replica(const storage::RecoveredReplica& replica);
-  // The steps of StandbyReplicas. The second follows a removal from the store.
+  // Starts a standby. The set has no other copy of its group.
   void start_recovered_replica(storage::RecoveredReplica recovered);
-  void reconcile_removed_replica(GroupId group);
   bool is_closing() const { return is_closing_; }
+
+  // lifecycle_steps.cpp
+  // Also creates the group's replica if the metadata assigns one and the set has none.
+  void reconcile_replica(GroupId group);
+  void reconcile_replicas();
+  // Removes a copy that is closed or has no slot from the store. on_deleted may be null.
+  void delete_copy(GroupId group, DeletionProof proof, Task on_deleted);
+  // The same for a copy whose facts must permit the deletion.
+  void delete_superseded_copy(GroupId group, const SupersededCopy& facts, Task on_deleted);
+  // Follows delete_copy of a copy that has a slot.
+  void reconcile_removed_replica(GroupId group);
+  // Lets the waiting sole members resume, unless a later epoch is known.
+  void confirm_restore();
+  // Returns the unusable replicas that need a confirmation. Each becomes an archive, and is then
+  // treated as a replica that the backup lacked.
+  std::vector<GroupId> confirm_unusable_replicas();
+  AssignmentFacts get_assignment_facts(GroupId group) const {
+    return source_.get_assignment_facts(group);
+  }
 
   // These include the replicas that do not run.
   bool has_group(GroupId group) const { return slots_.contains(group); }
@@ -157,7 +151,9 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   }
   void handle_heartbeat(NodeId sender, const vsr::Heartbeat& heartbeat);
   void set_draining(bool is_draining);
-  void update_format_policy(HostedReplica& replica) const;
+  // Call it when AssignmentSource::is_excluded_from_leading may have changed.
+  void update_willingness();
+  void activate_all_replicas();
   std::vector<NodeId> list_heartbeat_peers() const { return monitor_.list_nodes(); }
   void set_max_command_size(std::size_t size) { context_.max_command_size = size; }
 
@@ -169,9 +165,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
     const auto found = running_.find(group);
     return found != running_.end() && found->second.slot->needs_repair;
   }
-  // Returns a partition that this node leads and whose producer table is full.
-  std::optional<GroupId> find_full_producer_table() const;
-  void add_statistics(ShardStatistics& statistics) const;
+  void add_statistics(ReplicaSetStatistics& statistics) const;
   storage::SegmentCache& get_segment_cache() { return segment_cache_; }
   ReplicaContext& get_context() { return context_; }
   Volume& get_volume() const { return volume_; }
@@ -180,53 +174,9 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   // For the sweeps that cause no write and no message.
   static constexpr std::int64_t kLocalSweepSpeedup = 6;
 
-  enum class SlotState : std::uint8_t {
-    kOpened,
-    kRunning,
-    // Its files are being created, replaced or removed.
-    kChanging,
-    // Its durable record or checkpoint is lost, or its move was interrupted. Its segments are kept
-    // until they have been compared with those of a serving primary.
-    kUnusable,
-  };
-
-  struct Slot {
-    SlotState state = SlotState::kChanging;
-    std::unique_ptr<HostedReplica> replica;
-    // The replica's state machine, if it is a data partition.
-    partition::Partition* partition = nullptr;
-    std::optional<PrimaryReconciler> reconciler;
-    std::optional<format::EpochView> reconciler_view;
-    bool is_reported = false;
-    // See ReplicaOwner::set_needs_repair.
-    bool needs_repair = false;
-    // The replica has needed repair since a time at which it did not lead. A primary that finds
-    // damage keeps its view, because the other members may have damage that they have not found.
-    bool avoids_leading = false;
-    // The reason for kUnusable is an interrupted move.
-    bool is_moved = false;
-    // Set while the metadata does not name this node for the group.
-    std::optional<MonotonicTime> removal_time;
-    // While removal_time is set: the last heartbeat of a serving primary, and the highest epoch.
-    MonotonicTime served_time;
-    NodeId serving_node;
-    // The primary's last head before removal_time, until that is committed.
-    std::optional<Op> awaited_commit;
-    MembershipEpoch heard_epoch;
-    // The epoch that confirm_restore declared to be the group's latest.
-    std::optional<MembershipEpoch> operator_confirmed_epoch;
-    // Set by confirm_unusable_replicas, until the directory is archived or a primary serves.
-    bool is_archiving_confirmed = false;
-    // A restore has lost the assignment's epoch, so a node that has left can have the only copy.
-    bool is_assigned_epoch_lost = false;
-    std::unique_ptr<EpochSurvey> epoch_survey;
-    std::unique_ptr<DeletionSurvey> deletion_survey;
-    std::unique_ptr<UnusableSegments> unusable_segments;
-  };
-
   struct RunningReplica {
     HostedReplica* replica = nullptr;
-    Slot* slot = nullptr;
+    ReplicaSlot* slot = nullptr;
   };
 
   // storage::ShardListener
@@ -241,9 +191,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   bool prepare_leading(HostedReplica& replica) override;
   void handle_primary_change(HostedReplica& replica) override;
   void activate_replica(GroupId group) override { ticks_.activate_group(group); }
-  void prepare_handover(NodeId node) override {
-    dependencies_.node.open_request_lanes({node}, [] {});
-  }
+  void prepare_handover(NodeId node) override { source_.prepare_handover(node); }
   void schedule_reconciliation(GroupId group, MonotonicTime time) override {
     reconciliation_timers_.add_timer(group, time);
   }
@@ -252,23 +200,17 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   bool has_node_failed(NodeId node) override { return monitor_.has_node_failed(node); }
 
   GroupSweep& get_peer_sweep(NodeId node);
-  void update_willingness();
   void sweep_willingness();
-  bool is_willing_to_lead(const Slot& slot) const {
+  bool is_willing_to_lead(const ReplicaSlot& slot) const {
     return is_willing_to_lead_ && !slot.avoids_leading;
   }
-  void update_repair_willingness(Slot& slot);
-  void update_reconciler(Slot& slot);
-  void report_group(Slot& slot);
-  static std::string describe_problem(const Slot& slot);
-  static bool refuses_new_producers(const Slot& slot);
+  void update_repair_willingness(ReplicaSlot& slot);
   void report_problems();
 
   // replica_ticks.cpp
   void visit_group(GroupId group, TickScheduler::Duties duties, MonotonicTime now);
-  void activate_all_replicas();
   void activate_next_replicas();
-  void reconcile_slot(GroupId group, Slot& slot, MonotonicTime now);
+  void reconcile_slot(GroupId group, ReplicaSlot& slot, MonotonicTime now);
   void reconcile_primary(GroupId group) override;
   bool awaits_peer_sweep(const HostedReplica& replica, NodeId node) const;
   bool has_peers() const;
@@ -276,45 +218,47 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   // replica_lifecycle.cpp
   Result<> open_replica(vsr::BootState boot,
                         const std::optional<storage::RecoveredCheckpoint>& checkpoint);
-  void start_replica(Slot& slot);
+  void start_replica(ReplicaSlot& slot);
   void open_and_start_replica(vsr::BootState boot,
                               const std::optional<storage::RecoveredCheckpoint>& checkpoint);
-  void start_recovered_replicas();
-  void create_assigned_replica(GroupId group, const control::Assignment& assignment);
-  void observe_departed_group(NodeId sender, const vsr::Heartbeat& heartbeat);
-  void apply_assignment(Slot& slot, const control::Assignment& assignment);
-  void configure_partition(const Slot& slot) const;
-  bool is_epoch_current(Slot& slot) const;
-  void confirm_current_epoch(Slot& slot) const;
-  void create_learner(GroupId group);
-  void reincarnate_replica(HostedReplica& replica);
-  UnusableSegments& get_unusable_segments(GroupId group);
-  void replace_unusable_replica(GroupId group, NodeId primary);
-  void archive_replica(HostedReplica& replica);
-  using ArchiveWriter = std::function<Result<>(io::Disk&, const std::string& replica_path)>;
-  void archive_directory(GroupId group, const ArchiveWriter& archive);
-  void archive_unusable_replica(GroupId group, bool is_unverified);
-  void discard_unusable_replica(GroupId group);
-  static bool needs_loss_confirmation(const Slot& slot);
   void create_replica(const format::DurableState& state,
                       std::optional<storage::RecoveredCheckpoint> checkpoint = {});
-  void remove_replica(GroupId group);
   void finish_closing();
+
+  // lifecycle_steps.cpp
+  LifecycleTime get_lifecycle_time() const;
+  void plan_and_perform_step(GroupId group, const SlotFacts& facts);
+  void perform_step(GroupId group, const LifecycleStep& step);
+  void perform(GroupId /*group*/, step::Wait /*step*/) {}
+  void perform(GroupId /*group*/, step::SupersedeStandby /*step*/) {}
+  void perform(GroupId group, step::Found step);
+  void perform(GroupId group, step::CreateLearner step);
+  void perform(GroupId group, step::Resume step);
+  void perform(GroupId group, step::Run step);
+  void perform(GroupId group, step::ApplyAssignment step);
+  void perform(GroupId group, step::Suspend step);
+  void perform(GroupId group, step::VerifyHistory step);
+  void perform(GroupId group, step::ApplyEntries step);
+  void perform(GroupId group, step::PrepareReincarnation step);
+  void perform(GroupId group, step::Reincarnate step);
+  void perform(GroupId group, step::Archive step);
+  void perform(GroupId group, step::Delete step);
+  format::Member get_founder(GroupId group) const;
+  void create_learner(GroupId group);
+  UnusableSegments& get_unusable_segments(GroupId group);
 
   Dependencies dependencies_;
   storage::ShardStore store_;
   Volume& volume_;
-  FoundingProof& founding_proof_;
+  AssignmentSource& source_;
   storage::SegmentCache segment_cache_;
   ReplicaContext context_;
   // Ticks and sweeps visit this many replicas in one iteration of the event loop.
   const std::size_t batch_size_;
-  std::shared_ptr<const control::ClusterMetadata> metadata_;
-  TopicNameHistory topic_names_;
   std::int64_t isolated_tick_count_ = 0;
   vsr::NodeMonitor monitor_{static_cast<std::uint64_t>(context_.options.replica.failure_timeout /
                                                        context_.options.tick_interval)};
-  std::map<GroupId, Slot> slots_;
+  std::map<GroupId, ReplicaSlot> slots_;
   // Where activate_next_replicas continues.
   GroupId last_activated_group_;
   absl::flat_hash_map<GroupId, RunningReplica> running_;
@@ -354,12 +298,11 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   absl::btree_set<GroupId> nonvoting_groups_;
   // The last result of find_problem. It is checked first, so that polling is cheap.
   mutable GroupId problem_group_;
-  // The last group in which a reconciliation has found the producer table full.
-  GroupId full_producer_group_;
+  bool is_started_ = false;
   bool is_draining_ = false;
   bool is_willing_to_lead_ = true;
   bool is_closing_ = false;
   Lifetime lifetime_;
 };
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

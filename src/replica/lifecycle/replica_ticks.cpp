@@ -1,8 +1,7 @@
-#include "node/assignment/lost_epochs.h"
 #include "replica/lifecycle/replica_set.h"
 
 // The part of ReplicaSet that gives the active replicas their ticks and sends their heartbeats.
-namespace vrlog::node {
+namespace vrlog::replica {
 namespace {
 
 constexpr std::uint32_t kTicksPerProblemReport = 10;
@@ -40,7 +39,7 @@ void ReplicaSet::visit_group(GroupId group, TickScheduler::Duties duties, Monoto
     return;
   }
   HostedReplica* replica = found->second.replica;
-  Slot& slot = *found->second.slot;
+  ReplicaSlot& slot = *found->second.slot;
   replica->handle_tick(now);
   if (duties.should_reconcile) reconcile_slot(group, slot, now);
   if (!duties.should_send_heartbeats || find_replica(group) != replica) return;
@@ -50,8 +49,8 @@ void ReplicaSet::visit_group(GroupId group, TickScheduler::Duties duties, Monoto
     if (!awaits_peer_sweep(*replica, node)) bundle.push_back(heartbeat);
   });
   // The state machines of the internal topics have timeouts of their own.
-  if (duties.should_reconcile && slot.partition != nullptr &&
-      !(slot.reconciler && slot.reconciler->has_running_timer()) && replica->deactivate_replica()) {
+  if (duties.should_reconcile && replica->get_type().has_records() &&
+      !slot.follower->has_running_timer() && replica->deactivate_replica()) {
     ticks_.deactivate_group(group);
   }
 }
@@ -90,54 +89,27 @@ void ReplicaSet::activate_next_replicas() {
     if (slot == slots_.end()) slot = slots_.begin();
     last_activated_group_ = slot->first;
     if (slot->second.state == SlotState::kRunning) slot->second.replica->activate_replica();
-    if (slot->second.state == SlotState::kUnusable && metadata_) reconcile_replica(slot->first);
+    if (slot->second.state == SlotState::kUnusable) reconcile_replica(slot->first);
   }
 }
 
-void ReplicaSet::reconcile_slot(GroupId group, Slot& slot, MonotonicTime now) {
-  ticks_.set_needs_every_tick(
-      group,
-      slot.partition == nullptr || slot.replica->get_protocol().get_role() == vsr::Role::kLearner);
-  slot.replica->run_periodic_tasks(now);
-  cache_budget_.record_size(group, slot.replica->get_protocol().get_cache_size());
-  if (!slot.replica->is_voting()) nonvoting_groups_.insert(group);
-  if (slot.replica->get_protocol().is_loss_confirmed() && is_process_registered()) {
-    slot.replica->send_event([&](vsr::Replica& protocol, MonotonicTime /*now*/) {
-      protocol.set_hint_outdated(false);
-      if (!slot.replica->get_machine().find_client_epoch()) return;
-      protocol.exclude_primaries_after_loss(
-          list_members_without_epoch_skip(*metadata_, protocol.get_membership()));
-    });
-  }
-  update_reconciler(slot);
-  if (slot.reconciler) {
-    if (slot.replica->get_protocol().is_hinted_epoch_lost()) reconcile_replica(group);
-    reconcile_primary(group);
-    if (refuses_new_producers(slot)) full_producer_group_ = group;
-  } else if (slot.replica->get_protocol().get_fork()) {
-    // It must apply its committed entries, so that a checkpoint holds them.
-    slot.replica->set_suspended(false);
-    if (slot.replica->get_fork_monitor().should_archive()) archive_replica(*slot.replica);
-  } else if (slot.removal_time || slot.is_assigned_epoch_lost) {
-    reconcile_replica(group);
-  } else if (slot.replica->get_protocol().needs_new_incarnation()) {
-    reincarnate_replica(*slot.replica);
-  } else {
-    // A view change with every member can make a started reincarnation unnecessary.
-    slot.replica->set_suspended(false);
-    confirm_current_epoch(slot);
-  }
+void ReplicaSet::reconcile_slot(GroupId group, ReplicaSlot& slot, MonotonicTime now) {
+  HostedReplica& replica = *slot.replica;
+  ticks_.set_needs_every_tick(group, !replica.get_type().has_records() ||
+                                         replica.get_protocol().get_role() == vsr::Role::kLearner);
+  replica.run_periodic_tasks(now);
+  cache_budget_.record_size(group, replica.get_protocol().get_cache_size());
+  if (!replica.is_voting()) nonvoting_groups_.insert(group);
+  slot.follower->run_periodic_tasks(replica);
+  const TickedCopy facts = slot.get_tick_facts();
+  perform_step(group, plan_lifecycle_step(facts));
+  if (facts.is_primary) reconcile_primary(group);
 }
 
 void ReplicaSet::reconcile_primary(GroupId group) {
   const auto found = running_.find(group);
   if (found == running_.end() || is_closing_) return;
-  Slot& slot = *found->second.slot;
-  update_reconciler(slot);
-  if (!slot.reconciler) return;
-  slot.reconciler->reconcile_group(*metadata_, dependencies_.view.find_leader(group),
-                                   context_.loop.get_monotonic_time());
-  report_group(slot);
+  found->second.slot->follower->reconcile_primary(*found->second.replica);
 }
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

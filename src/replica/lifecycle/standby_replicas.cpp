@@ -3,7 +3,7 @@
 #include "base/log.h"
 #include "storage/superseded_replicas.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 void StandbyReplicas::add_standby(ReplicaSet& set, storage::RecoveredReplica learner) {
   const GroupId group = learner.group;
@@ -16,24 +16,26 @@ std::vector<GroupId> StandbyReplicas::list_groups() const {
   return {groups.begin(), groups.end()};
 }
 
-void StandbyReplicas::reconcile_standby(GroupId group, ReplicaSet& active_set,
-                                        const control::Assignment* assignment) {
+void StandbyReplicas::reconcile_standby(GroupId group, ReplicaSet& active_set) {
   Standby& standby = standbys_.at(group);
   const HostedReplica* active = active_set.find_replica(group);
   if (active == nullptr || active_set.is_closing() || standby.is_being_removed) return;
   const vsr::Replica& protocol = active->get_protocol();
-  const format::Membership& membership =
-      assignment != nullptr && assignment->membership.epoch > protocol.get_membership().epoch
-          ? assignment->membership
-          : protocol.get_membership();
-  if (membership.contains(standby.learner.state->identity) && !protocol.get_fork()) {
-    remove_active_replica(group, active_set);
-  } else if (active->is_voting() && protocol.is_fresh()) {
+  const LifecycleStep step = plan_lifecycle_step(
+      ContestedCopy{.membership = &protocol.get_membership(),
+                    .standby = standby.learner.state->identity,
+                    .is_forked = protocol.get_fork().has_value(),
+                    .is_fresh_voter = active->is_voting() && protocol.is_fresh()},
+      active_set.get_assignment_facts(group));
+  if (const auto* deletion = std::get_if<step::Delete>(&step)) {
+    remove_active_replica(group, active_set, deletion->proof);
+  } else if (std::holds_alternative<step::SupersedeStandby>(step)) {
     remove_standby(standby);
   }
 }
 
-void StandbyReplicas::remove_active_replica(GroupId group, ReplicaSet& active_set) {
+void StandbyReplicas::remove_active_replica(GroupId group, ReplicaSet& active_set,
+                                            DeletionProof proof) {
   const auto on_removed = [this, group, &active_set] {
     if (active_set.is_closing()) return;
     const auto standby = standbys_.find(group);
@@ -42,8 +44,8 @@ void StandbyReplicas::remove_active_replica(GroupId group, ReplicaSet& active_se
     active_set.transfer_group(group, standby->second.set);
     start_standby(group);
   };
-  active_set.close_replica(group, [group, &active_set, on_removed] {
-    if (!active_set.is_closing()) active_set.get_context().store.remove_replica(group, on_removed);
+  active_set.close_replica(group, [group, &active_set, proof, on_removed] {
+    if (!active_set.is_closing()) active_set.delete_copy(group, proof, on_removed);
   });
 }
 
@@ -72,7 +74,7 @@ void StandbyReplicas::remove_standby(Standby& standby) {
         return storage::archive_recovered_replica(disk, path, learner);
       },
       [group, &set, on_removed] {
-        if (!set.is_closing()) set.get_context().store.remove_replica(group, on_removed);
+        if (!set.is_closing()) set.delete_superseded_copy(group, {.is_archived = true}, on_removed);
       });
 }
 
@@ -88,4 +90,4 @@ void StandbyReplicas::handle_volume_failure(const ReplicaSet& set) {
   }
 }
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -2,7 +2,7 @@
 
 #include "replica/lifecycle/replica_set.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 // A boot can find a group's member on a disk that has returned, and on another the learner that was
 // replacing it. Only the group knows whether it has promoted that learner. The member therefore
@@ -17,8 +17,7 @@ class StandbyReplicas {
   void add_standby(ReplicaSet& set, storage::RecoveredReplica learner);
   std::vector<GroupId> list_groups() const;
   // Replaces the running replica in active_set with the standby, or removes the standby, or waits.
-  void reconcile_standby(GroupId group, ReplicaSet& active_set,
-                         const control::Assignment* assignment);
+  void reconcile_standby(GroupId group, ReplicaSet& active_set);
   // No set has group. Returns false if it has no standby either.
   bool start_standby(GroupId group);
   // While this is true, no move may create a replica in a standby's store.
@@ -32,11 +31,11 @@ class StandbyReplicas {
     bool is_being_removed = false;
   };
 
-  void remove_active_replica(GroupId group, ReplicaSet& active_set);
+  void remove_active_replica(GroupId group, ReplicaSet& active_set, DeletionProof proof);
   void remove_standby(Standby& standby);
 
   Function<void(GroupId)> on_removed_;
   std::map<GroupId, Standby> standbys_;
 };
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

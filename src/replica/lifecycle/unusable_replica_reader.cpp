@@ -1,14 +1,14 @@
 #include "replica/lifecycle/unusable_replica_reader.h"
 
-#include "node/salvage/salvage_source.h"
-#include "partition/partition.h"
+#include "replica/transfer/salvage_source.h"
 #include "storage/segment/segment_log.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
-UnusableReplicaReader::UnusableReplicaReader(std::string segment_directory, GroupId group,
-                                             const SurvivingLog& log)
-    : segment_directory_(std::move(segment_directory)),
+UnusableReplicaReader::UnusableReplicaReader(const GroupType& type, std::string segment_directory,
+                                             GroupId group, const SurvivingLog& log)
+    : type_(type),
+      segment_directory_(std::move(segment_directory)),
       reader_(segment_directory_, group),
       state_(log.get_state()),
       entries_(log.get_entries()) {
@@ -26,7 +26,7 @@ Result<SalvageRecords::Reply> UnusableReplicaReader::read_records(io::Disk& disk
   if (start < reply.stored.end) {
     add_stored_batches(TRY(read_stored_batches(disk, start)), {start, reply.stored.end}, reply);
   } else {
-    add_entry_batches(entries_, start, reply);
+    add_entry_batches(type_, entries_, start, reply);
   }
   return reply;
 }
@@ -35,7 +35,7 @@ Result<Offset> UnusableReplicaReader::find_readable_end(io::Disk& disk) {
   if (!stored_range_) stored_range_ = TRY(find_stored_range(disk));
   Offset end = stored_range_->start < stored_range_->end ? stored_range_->end : Offset{0};
   for (const format::Entry& entry : entries_) {
-    if (!partition::get_entry_batches(entry).empty()) end = std::max(end, entry.end_offset);
+    if (!type_.get_entry_batches(entry).empty()) end = std::max(end, entry.end_offset);
   }
   return end;
 }
@@ -65,4 +65,4 @@ Result<Buffer> UnusableReplicaReader::read_stored_batches(io::Disk& disk, Offset
   return batches;
 }
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -1,16 +1,18 @@
 #pragma once
 
+#include "replica/group_type.h"
 #include "replica/history/surviving_log.h"
 #include "replica/transfer/messages.h"
 #include "storage/segment/salvage_reader.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 // The records of a partition's replica that cannot run, for salvage: its segments, the batches in
 // the checkpoint log, and the entries of its WAL. One thread at a time may use it.
 class UnusableReplicaReader {
  public:
-  UnusableReplicaReader(std::string segment_directory, GroupId group, const SurvivingLog& log);
+  UnusableReplicaReader(const GroupType& type, std::string segment_directory, GroupId group,
+                        const SurvivingLog& log);
 
   // Answers SalvageRecords, as salvage_source.h describes. Blocks.
   Result<SalvageRecords::Reply> read_records(io::Disk& disk, Offset start);
@@ -21,6 +23,7 @@ class UnusableReplicaReader {
   Result<vsr::OffsetRange> find_stored_range(io::Disk& disk);
   Result<Buffer> read_stored_batches(io::Disk& disk, Offset start);
 
+  const GroupType& type_;
   std::string segment_directory_;
   storage::SalvageReader reader_;
   format::DurableState state_;
@@ -29,4 +32,4 @@ class UnusableReplicaReader {
   std::optional<vsr::OffsetRange> stored_range_;
 };
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -4,7 +4,7 @@
 
 #include "base/log.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 namespace {
 
 constexpr std::size_t kChunkSize = 1 << 20;
@@ -25,10 +25,10 @@ Result<storage::OffsetInterval> scan_range(io::Disk& disk, const std::string& di
 
 }  // namespace
 
-UnusableSegments::UnusableSegments(ReplicaContext& context, storage::SegmentCache& cache,
-                                   GroupId group, Function<void(Verdict)> on_verdict)
+UnusableSegments::UnusableSegments(ReplicaContext& context, const GroupType& type, GroupId group,
+                                   Function<void(Verdict)> on_verdict)
     : context_(context),
-      cache_(cache),
+      type_(type),
       group_(group),
       on_verdict_(std::move(on_verdict)),
       queue_(context.loop.create_disk_queue(io::DiskPriority::kBackground)) {}
@@ -44,7 +44,10 @@ bool UnusableSegments::has_unique_records() const {
   return !readable_end_ || *readable_end_ > std::ranges::max(std::views::values(member_ends_));
 }
 
-void UnusableSegments::survey_members(const std::vector<NodeId>& members) {
+void UnusableSegments::survey_members(const format::Membership* membership) {
+  std::vector<NodeId> members;
+  if (membership != nullptr)
+    std::ranges::transform(membership->members, std::back_inserter(members), &format::Member::node);
   std::erase_if(member_ends_,
                 [&](const auto& entry) { return std::ranges::count(members, entry.first) == 0; });
   for (const NodeId node : members) member_ends_.try_emplace(node);
@@ -82,9 +85,9 @@ void UnusableSegments::compare_records(NodeId primary) {
 void UnusableSegments::open_segments(const Result<storage::OffsetInterval>& range) {
   if (!range) return handle_read_error(range.error());
   if (range->start >= range->end) return compare_log();
-  auto segments =
-      std::make_unique<storage::SegmentLog>(group_, context_.store.get_segment_directory(group_),
-                                            cache_, static_cast<storage::SegmentListener&>(*this));
+  auto segments = std::make_unique<storage::SegmentLog>(
+      group_, context_.store.get_segment_directory(group_), context_.segment_cache,
+      static_cast<storage::SegmentListener&>(*this));
   if (const Result<> opened = segments->get_recovery().open_segments(); !opened)
     return handle_read_error(opened.error());
   segments->get_recovery().adopt_range(*range);
@@ -248,9 +251,9 @@ void UnusableSegments::report_verdict(Verdict verdict) {
 
 void UnusableSegments::allow_salvage(const storage::RecoveredReplica& replica) {
   log_ = SurvivingLog(replica);
-  if (group_.topic < kFirstUserTopic) return;
+  if (!type_.has_records()) return;
   salvage_reader_ = std::make_shared<UnusableReplicaReader>(
-      context_.store.get_segment_directory(group_), group_, log_);
+      type_, context_.store.get_segment_directory(group_), group_, log_);
 }
 
 void UnusableSegments::serve_call(const CallArguments& arguments, CallCallback on_done) {
@@ -290,4 +293,4 @@ void UnusableSegments::close_segments(Task on_closed) {
   segments_->close_segments(std::move(on_closed));
 }
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -3,11 +3,12 @@
 #include <deque>
 #include <map>
 
+#include "replica/lifecycle/lifecycle_facts.h"
 #include "replica/lifecycle/unusable_replica_reader.h"
 #include "replica/replica_context.h"
 #include "storage/segment/segment_log.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 // The segments of a replica whose checkpoint or durable record is lost. Each intact batch is
 // compared with the primary's before the files may be deleted, and so is the rest of its log. While
@@ -15,10 +16,9 @@ namespace vrlog::node {
 // repair.
 class UnusableSegments final : storage::SegmentListener {
  public:
-  // kUnverified: the replica may have committed entries that the primary lacks.
-  enum class Verdict : std::uint8_t { kRedundant, kDifferent, kUnverified };
+  using Verdict = UnusableVerdict;
 
-  UnusableSegments(ReplicaContext& context, storage::SegmentCache& cache, GroupId group,
+  UnusableSegments(ReplicaContext& context, const GroupType& type, GroupId group,
                    Function<void(Verdict)> on_verdict);
 
   // Call it whenever a primary serves. Returns the time since the first call.
@@ -34,8 +34,8 @@ class UnusableSegments final : storage::SegmentListener {
   bool needs_loss_confirmation() const { return is_orphaned() && !has_unique_records(); }
   // Whether such a directory has readable records beyond those of every running member.
   bool needs_salvage() const { return is_orphaned() && readable_end_ && has_unique_records(); }
-  // Updates what those two know. members is empty if the group has no assignment.
-  void survey_members(const std::vector<NodeId>& members);
+  // Updates what those two know. membership is null if the group has no assignment.
+  void survey_members(const format::Membership* membership);
   // Starts a pass over the unverified offsets, unless one is running.
   void compare_records(NodeId primary);
   void allow_salvage(const storage::RecoveredReplica& replica);
@@ -68,7 +68,7 @@ class UnusableSegments final : storage::SegmentListener {
   void report_verdict(Verdict verdict);
 
   ReplicaContext& context_;
-  storage::SegmentCache& cache_;
+  const GroupType& type_;
   GroupId group_;
   std::optional<MonotonicTime> first_served_time_;
   std::optional<MonotonicTime> last_served_time_;
@@ -97,4 +97,4 @@ class UnusableSegments final : storage::SegmentListener {
   std::unique_ptr<Lifetime> lifetime_ = std::make_unique<Lifetime>();
 };
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -4,7 +4,7 @@
 
 #include "base/ids.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 // Divides a shard's entry cache: busy replicas share what the others leave unused. It keeps a copy
 // of each size, because a scan of the replicas would miss the CPU cache at each one.
@@ -38,4 +38,4 @@ class EntryCacheBudget {
   absl::flat_hash_map<GroupId, std::size_t> sizes_;
 };
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

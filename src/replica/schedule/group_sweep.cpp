@@ -2,7 +2,7 @@
 
 #include "replica/schedule/pacer.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 GroupSweep::GroupSweep(io::EventLoop& loop, const absl::btree_set<GroupId>& groups,
                        std::size_t batch_size)
@@ -46,4 +46,4 @@ std::optional<GroupId> GroupSweep::find_next_group() {
   return *next;
 }
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -7,7 +7,7 @@
 #include "base/ids.h"
 #include "io/event_loop.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 // Visits a set of groups in batches, with a pause between them. An event for thousands of replicas,
 // and the messages and writes that it causes, then delay no append by more than one batch.
@@ -39,4 +39,4 @@ class GroupSweep {
   bool has_wrapped_ = false;
 };
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -1,6 +1,6 @@
 #include "replica/schedule/group_timers.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 GroupTimers::GroupTimers(io::EventLoop& loop, std::size_t batch_size,
                          Function<void(GroupId)> on_expiry)
@@ -29,4 +29,4 @@ void GroupTimers::start_next_timer() {
   timer_->start_timer(std::max(deadlines_.begin()->first - loop_.get_monotonic_time(), Duration{}));
 }
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -5,7 +5,7 @@
 #include "base/ids.h"
 #include "io/event_loop.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 // Any number of timers for each group, of which one iteration of the event loop runs at most
 // batch_size.
@@ -26,4 +26,4 @@ class GroupTimers {
   absl::btree_set<std::pair<MonotonicTime, GroupId>> deadlines_;
 };
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -5,7 +5,7 @@
 
 #include "base/time.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 // Returns the time between two replicas in one step of a roll, such as the drain. A step is as slow
 // as kMaxStepDuration allows, because librdkafka waits several times as long as a saturated shard
@@ -34,4 +34,4 @@ class Pacer {
   MonotonicTime next_batch_time_ = MonotonicTime::min();
 };
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

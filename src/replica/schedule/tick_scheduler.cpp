@@ -1,6 +1,6 @@
 #include "replica/schedule/tick_scheduler.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 namespace {
 
 constexpr std::uint32_t kTicksPerReconciliation = 2;
@@ -15,7 +15,7 @@ constexpr std::size_t kMinStaggeredBatchCount = 8;
 
 }  // namespace
 
-TickScheduler::TickScheduler(const NodeOptions& options, io::EventLoop& loop, Callbacks callbacks)
+TickScheduler::TickScheduler(const HostOptions& options, io::EventLoop& loop, Callbacks callbacks)
     : options_(options),
       loop_(loop),
       callbacks_(std::move(callbacks)),
@@ -97,4 +97,4 @@ void TickScheduler::visit_groups(std::size_t max_count) {
   timer_->start_timer(std::clamp(remaining_time / batch_count, Duration{}, kMaxBatchInterval));
 }
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -3,9 +3,9 @@
 #include <absl/container/btree_set.h>
 
 #include "io/event_loop.h"
-#include "node/options.h"
+#include "replica/options.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 // Chooses the groups that each tick visits, and spreads the visits over the tick's interval.
 class TickScheduler {
@@ -22,7 +22,7 @@ class TickScheduler {
     Task finish_batch;
   };
 
-  TickScheduler(const NodeOptions& options, io::EventLoop& loop, Callbacks callbacks);
+  TickScheduler(const HostOptions& options, io::EventLoop& loop, Callbacks callbacks);
 
   // Only active groups are visited.
   void activate_group(GroupId group) { active_groups_.insert(group); }
@@ -42,7 +42,7 @@ class TickScheduler {
   std::vector<GroupId> select_groups();
   void visit_groups(std::size_t max_count);
 
-  const NodeOptions& options_;
+  const HostOptions& options_;
   io::EventLoop& loop_;
   Callbacks callbacks_;
   const std::unique_ptr<io::Timer> timer_;
@@ -56,4 +56,4 @@ class TickScheduler {
   std::size_t visited_count_ = 0;
 };
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -2,9 +2,9 @@
 
 #include "base/result.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 // Whether a call has failed because the called replica's records are damaged.
 bool is_damage_error(const Error& error);
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

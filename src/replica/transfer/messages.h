@@ -10,7 +10,7 @@
 #include "vsr/state_machine.h"
 
 // What the hosts of a group's replicas store and exchange, beside the protocol's own messages.
-namespace vrlog::node {
+namespace vrlog::replica {
 
 // Which builds derived a replica's state from the log. It differs between replicas.
 struct StateOrigin {
@@ -319,4 +319,4 @@ struct RollbackNotice {
   }
 };
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -6,7 +6,7 @@
 #include "base/probe.h"
 #include "replica/transfer/lost_range.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 namespace {
 
 // The delay after each round in which no member supplied the records.
@@ -215,4 +215,4 @@ void RecordRepair::finish_range(vsr::OffsetRange damage, const Result<>& attempt
   retry_timer_->start_timer(is_round_over ? kRetryDelay : Duration::zero());
 }
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -7,7 +7,7 @@
 #include "replica/history/fork_monitor.h"
 #include "vsr/replica.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 // Replaces a replica's damaged records with copies from the other members, which it tries in turn.
 // If none supplies them, it tries the parity of the replica's own segment, then a combination of
@@ -66,4 +66,4 @@ class RecordRepair {
   std::optional<Lifetime> lifetime_;
 };
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

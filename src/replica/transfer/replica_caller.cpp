@@ -1,6 +1,6 @@
 #include "replica/transfer/replica_caller.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 namespace {
 
 constexpr Duration kCallTimeout = 10s;
@@ -82,4 +82,4 @@ void ReplicaCaller::handle_disconnection(NodeId node) {
   for (const std::uint64_t id : failed_ids) handle_reply({id, CallFailure{"unreachable"}});
 }
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

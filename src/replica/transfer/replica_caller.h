@@ -3,10 +3,10 @@
 #include <map>
 
 #include "io/event_loop.h"
-#include "node/peer_sender.h"
+#include "net/peer_sender.h"
 #include "replica/transfer/messages.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 // The CallFailure of a node without the replica, in every release.
 inline constexpr std::string_view kNoReplicaMessage = "it runs no replica of the group";
@@ -17,8 +17,8 @@ class ReplicaCaller {
   // Runs a call on this node's replica, and its callback on the calling shard.
   using LocalCall = Function<void(GroupId, CallArguments, CallCallback)>;
 
-  ReplicaCaller(const net::PeerIdentity& identity, io::EventLoop& loop, const PeerSender& peers,
-                LocalCall call_local)
+  ReplicaCaller(const net::PeerIdentity& identity, io::EventLoop& loop,
+                const net::PeerSender& peers, LocalCall call_local)
       : node_id_(identity.node_id),
         max_version_(identity.format_support.versions.max),
         loop_(loop),
@@ -71,10 +71,10 @@ class ReplicaCaller {
   // The highest version that each connected peer reads.
   std::map<NodeId, FormatVersion> peer_versions_;
   io::EventLoop& loop_;
-  const PeerSender& peers_;
+  const net::PeerSender& peers_;
   LocalCall call_local_;
   std::uint64_t next_id_ = 0;
   std::map<std::uint64_t, PendingCall> calls_;
 };
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -1,9 +1,9 @@
 #include "replica/transfer/replica_service.h"
 
-#include "node/salvage/salvage_source.h"
 #include "replica/history/record_checksum.h"
+#include "replica/transfer/salvage_source.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 namespace {
 
 constexpr std::size_t kMaxChunkSize = 4 << 20;
@@ -160,4 +160,4 @@ void serve_call(HostedReplica& replica, const CallArguments& arguments, CallCall
   }
 }
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -2,7 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 Scrubber::Scrubber(ReplicaContext& context, ReplicaSet& replicas, std::uint64_t bytes_per_second)
     : context_(context),
@@ -94,4 +94,4 @@ void Scrubber::finish_group() {
   step_ = Step::kCheckpoint;
 }
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

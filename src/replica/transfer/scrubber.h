@@ -3,7 +3,7 @@
 #include "base/lifetime.h"
 #include "replica/lifecycle/replica_set.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 // Reads one shard's files from the device at a limited rate, so that damage is found and repaired
 // while other copies still exist. It also compares the stored records with a peer's.
@@ -38,4 +38,4 @@ class Scrubber {
   Lifetime lifetime_;
 };
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -1,6 +1,6 @@
 #include "replica/transfer/state_repair.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 void StateRepair::review_digests() {
   if (!has_other_build_ || is_calling_) return;
@@ -21,4 +21,4 @@ void StateRepair::review_digests() {
       }));
 }
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -4,7 +4,7 @@
 #include "replica/replica_context.h"
 #include "vsr/replica.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 // Finds the peer whose state replaces one that another build derived differently.
 //
@@ -36,4 +36,4 @@ class StateRepair {
   Lifetime lifetime_;
 };
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -3,7 +3,7 @@
 #include "base/log.h"
 #include "replica/host/hosted_replica.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 StateTransfer::StateTransfer(ReplicaContext& context, HostedReplica& replica, NodeId donor,
                              Duration start_delay, Function<bool(Offset)> reserve_offsets,
@@ -164,4 +164,4 @@ void StateTransfer::finish_transfer(Result<ReplicaSnapshot> result) {
       }));
 }
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

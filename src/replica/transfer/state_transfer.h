@@ -3,7 +3,7 @@
 #include "base/lifetime.h"
 #include "replica/replica_context.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 // Verifies that one donor's history continues the replica's, copies the records that the replica
 // lacks, and then fetches a snapshot that they cover. The record store keeps what was copied, so a
@@ -56,4 +56,4 @@ class StateTransfer {
   Lifetime lifetime_;
 };
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

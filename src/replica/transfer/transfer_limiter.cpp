@@ -1,6 +1,6 @@
 #include "replica/transfer/transfer_limiter.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 namespace {
 
 constexpr std::size_t kBasePermitCount = 4;
@@ -70,4 +70,4 @@ void TransferLimiter::grant_permit() {
   })));
 }
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

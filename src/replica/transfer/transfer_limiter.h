@@ -8,7 +8,7 @@
 #include "base/lifetime.h"
 #include "io/event_loop.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 // Bounds the rate and the number of the chunks that one shard copies from its peers at a time.
 class TransferLimiter {
@@ -55,4 +55,4 @@ class TransferLimiter {
 // Returns the time that size bytes take at bytes_per_second.
 Duration compute_transfer_time(std::size_t size, std::uint64_t bytes_per_second);
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -35,7 +35,7 @@ TEST(KafkaBackend, NamesLastSuccessorWhileLeaderHasJustExited) {
 
   environment::World world;
   io::EventLoop& loop = world.add_machine("node-1").start_process().get_loop();
-  const NodeOptions options{.node_id = NodeId(1)};
+  const NodeOptions options{{.node_id = NodeId(1)}};
   UnusedServices services;
   KafkaBackend backend(options, loop, view, services, [](Task on_done) { on_done(); });
 
@@ -51,7 +51,7 @@ TEST(KafkaBackend, KeepsItsGenerationOnlyWhileNoResponseDependsOnTheTime) {
   ClusterView view{.metadata = std::make_shared<control::ClusterMetadata>()};
   environment::World world;
   io::EventLoop& loop = world.add_machine("node-1").start_process().get_loop();
-  const NodeOptions options{.node_id = NodeId(1)};
+  const NodeOptions options{{.node_id = NodeId(1)}};
   UnusedServices services;
   KafkaBackend backend(options, loop, view, services, [](Task on_done) { on_done(); });
   const auto changes_within = [&](Duration duration, bool is_confirmed = true) {

@@ -67,7 +67,7 @@ struct RoutingNode final : net::PeerHost, RequestHandler {
   NodeOptions options;
   environment::Process& process;
   std::unique_ptr<net::PeerNetwork> network;
-  PeerSender peers;
+  net::PeerSender peers;
   RequestExchange exchange;
   Router router;
   AdmissionQueue admission;

@@ -4,7 +4,7 @@
 
 // The answers to SalvageRecords. Each has either the batches at start, or the end of the offsets
 // from start that the replica has had and cannot read, or neither at the end of its log.
-namespace vrlog::node {
+namespace vrlog::replica {
 
 void salvage_records(HostedReplica& replica, Offset start, CallCallback on_done);
 
@@ -12,7 +12,7 @@ void salvage_records(HostedReplica& replica, Offset start, CallCallback on_done)
 void add_stored_batches(const Buffer& batches, vsr::OffsetRange range,
                         SalvageRecords::Reply& reply);
 // entries are in op order, and can have holes.
-void add_entry_batches(std::span<const format::Entry> entries, Offset start,
+void add_entry_batches(const GroupType& type, std::span<const format::Entry> entries, Offset start,
                        SalvageRecords::Reply& reply);
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -5,11 +5,11 @@
 #include "format/envelope.h"
 #include "net/peer_network.h"
 
-namespace vrlog::node {
+namespace vrlog::net {
 
 // Sends a shard's node-wide messages, at the node's format level.
 struct PeerSender {
-  net::PeerNetwork& network;
+  PeerNetwork& network;
   FormatVersion format_level;
   // The highest version of each peer whose last handshake was below the present format_level.
   std::map<NodeId, FormatVersion> older_peers;
@@ -22,16 +22,15 @@ struct PeerSender {
   }
 
   template <typename Message>
-  void send_message(NodeId node, net::Lane lane, const Message& message) const {
-    const FormatVersion version =
-        lane == net::Lane::kRequest ? get_request_version(node) : format_level;
+  void send_message(NodeId node, Lane lane, const Message& message) const {
+    const FormatVersion version = lane == Lane::kRequest ? get_request_version(node) : format_level;
     if (format::type_exists_in<Message>(version))
       network.send_frame(node, lane, format::encode_frame(message, version));
   }
 
-  void send_reply(net::ConnectionId connection, const auto& message) const {
+  void send_reply(ConnectionId connection, const auto& message) const {
     network.send_reply(connection, format::encode_frame(message, format_level));
   }
 };
 
-}  // namespace vrlog::node
+}  // namespace vrlog::net

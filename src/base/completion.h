@@ -4,7 +4,7 @@
 
 #include "base/function.h"
 
-namespace vrlog::node {
+namespace vrlog {
 
 // Runs a task once seal_parts and every task from add_part have been called, all on one thread.
 class Completion {
@@ -31,4 +31,4 @@ class Completion {
   std::shared_ptr<State> state_;
 };
 
-}  // namespace vrlog::node
+}  // namespace vrlog

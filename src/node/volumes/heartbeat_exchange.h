@@ -11,7 +11,7 @@ namespace vrlog::node {
 class HeartbeatExchange {
  public:
   HeartbeatExchange(std::uint32_t shard_index, const ShardReplicas& replicas,
-                    const PeerSender& peers);
+                    const net::PeerSender& peers);
 
   // The boot has raised the position from this one.
   void set_boot_position(storage::WalPosition position) { boot_position_ = position; }
@@ -31,7 +31,7 @@ class HeartbeatExchange {
 
   std::uint32_t shard_index_;
   const ShardReplicas& replicas_;
-  const PeerSender& peers_;
+  const net::PeerSender& peers_;
   storage::WalPosition boot_position_;
   // Keyed by the sender's node and shard index.
   std::map<std::pair<NodeId, std::uint32_t>, WitnessedPosition> positions_;

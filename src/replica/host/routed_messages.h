@@ -6,7 +6,7 @@
 #include "format/features.h"
 #include "vsr/request.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 // Names one period in which a primary admits requests. A token that was refused once is never
 // accepted again, so a primary executes a prefix of the requests that are sent with one token.
@@ -83,4 +83,4 @@ struct ForwardedReplies {
   }
 };
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -6,7 +6,7 @@
 #include "base/function.h"
 #include "io/disk.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 struct VolumeStatus {
   std::string path;
@@ -47,4 +47,4 @@ class Volume {
   VolumeStatus status_;
 };
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

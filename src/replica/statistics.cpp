@@ -1,6 +1,6 @@
-#include "node/statistics.h"
+#include "replica/statistics.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 void ReplicaTotals::add_counters(const vsr::ReplicaStatistics& statistics) {
   using Counters = vsr::ReplicaStatistics;
@@ -27,4 +27,4 @@ void ReplicaTotals::add_gauges(const vsr::ReplicaStatus& status, const vsr::Reco
   }
 }
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "io/event_loop.h"
-#include "node/routing/messages.h"
+#include "replica/host/routed_messages.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 // Collects the messages of one event-loop iteration for one destination, and delivers them
 // together.
@@ -63,4 +63,4 @@ struct ReplyAddress {
   }
 };
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -1,11 +1,11 @@
-#include "replica/host/heartbeat_exchange.h"
+#include "node/volumes/heartbeat_exchange.h"
 
 #include "base/probe.h"
 
 namespace vrlog::node {
 
 HeartbeatExchange::HeartbeatExchange(std::uint32_t shard_index, const ShardReplicas& replicas,
-                                     const PeerSender& peers)
+                                     const net::PeerSender& peers)
     : shard_index_(shard_index),
       replicas_(replicas),
       peers_(peers),

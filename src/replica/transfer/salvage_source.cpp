@@ -1,10 +1,9 @@
-#include "node/salvage/salvage_source.h"
+#include "replica/transfer/salvage_source.h"
 
-#include "partition/partition.h"
 #include "storage/files.h"
 #include "storage/segment/salvage_reader.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 namespace {
 
 constexpr std::size_t kChunkSize = 1 << 20;
@@ -40,12 +39,12 @@ void add_stored_batches(const Buffer& batches, vsr::OffsetRange range,
   }
 }
 
-void add_entry_batches(std::span<const format::Entry> entries, Offset start,
+void add_entry_batches(const GroupType& type, std::span<const format::Entry> entries, Offset start,
                        SalvageRecords::Reply& reply) {
   BufferBuilder chunk;
   for (const format::Entry& entry : entries) {
     if (entry.end_offset <= start) continue;
-    const Buffer batches = partition::get_entry_batches(entry);
+    const Buffer batches = type.get_entry_batches(entry);
     const Offset first =
         batches.empty() ? entry.end_offset : storage::BatchView(batches).get_base_offset();
     if (first > start && chunk.empty()) reply.damage_end = first;
@@ -60,12 +59,12 @@ void salvage_records(HostedReplica& replica, Offset start, CallCallback on_done)
   vsr::RecordStore& records = *replica.get_machine().get_record_store();
   const vsr::ReplicaStatus status = replica.get_protocol().get_status();
   SalvageRecords::Reply reply{records.get_stored_range(), status.log_view, status.head};
-  const Offset low_watermark =
-      dynamic_cast<const partition::Partition&>(replica.get_machine()).get_offset_range().start;
+  const Offset low_watermark = replica.get_type().get_low_watermark(replica.get_machine());
   reply.stored.start = std::clamp(low_watermark, reply.stored.start, reply.stored.end);
   start = std::max(start, reply.stored.start);
   if (start >= reply.stored.end) {
-    add_entry_batches(replica.get_protocol().list_unapplied_entries(), start, reply);
+    add_entry_batches(replica.get_type(), replica.get_protocol().list_unapplied_entries(), start,
+                      reply);
     return on_done(std::move(reply));
   }
   auto on_chunk = [&replica, &records, start, reply,
@@ -81,4 +80,4 @@ void salvage_records(HostedReplica& replica, Offset start, CallCallback on_done)
   records.read_chunk(start, kChunkSize, std::move(on_chunk));
 }
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <functional>
+
+#include "kafka/coordinator/coordinator.h"
+#include "node/node_services.h"
+#include "node/options.h"
+#include "replica/group_type.h"
+
+namespace vrlog::node {
+
+class ControlGroupType final : public replica::GroupType {
+ public:
+  explicit ControlGroupType(NodeServices& node) : node_(node) {}
+
+  Result<std::unique_ptr<vsr::StateMachine>> create_machine(
+      const replica::MachineArguments& arguments) const override;
+
+ private:
+  NodeServices& node_;
+};
+
+// The partitions of kConsumerGroupTopic.
+class CoordinatorGroupType final : public replica::GroupType {
+ public:
+  // Returns the status of a topic as the coordinator of a group must see it.
+  using StatusLookup = std::function<kafka::TopicStatus(GroupId, TopicId)>;
+
+  CoordinatorGroupType(io::EventLoop& loop, StatusLookup get_topic_status)
+      : loop_(loop), get_topic_status_(std::move(get_topic_status)) {}
+
+  Result<std::unique_ptr<vsr::StateMachine>> create_machine(
+      const replica::MachineArguments& arguments) const override;
+
+ private:
+  io::EventLoop& loop_;
+  StatusLookup get_topic_status_;
+};
+
+// The partitions of users' topics. Their state machines are partition::Partition objects.
+class PartitionGroupType final : public replica::GroupType {
+ public:
+  explicit PartitionGroupType(const NodeOptions& options) : options_(options) {}
+
+  Result<std::unique_ptr<vsr::StateMachine>> create_machine(
+      const replica::MachineArguments& arguments) const override;
+  void close_machine(vsr::StateMachine& machine, Task on_closed) const override;
+  bool has_records() const override { return true; }
+  bool is_read(const vsr::Request& request) const override;
+  Buffer get_entry_batches(const format::Entry& entry) const override;
+  Offset get_low_watermark(const vsr::StateMachine& machine) const override;
+
+ private:
+  const NodeOptions& options_;
+};
+
+}  // namespace vrlog::node

@@ -1,0 +1,1 @@
+vrlog_add_library(replica vrlog_vsr vrlog_storage vrlog_net)
