@@ -4,6 +4,7 @@
 #include "io/event_loop.h"
 #include "kafka/connection/fetch_history.h"
 #include "kafka/connection/partition_map.h"
+#include "kafka/connection/validation_tracker.h"
 #include "partition/requests.h"
 
 namespace vrlog::kafka {
@@ -42,6 +43,7 @@ class FetchWaits {
   const std::shared_ptr<FetchHistory>& get_history() const { return history_; }
   // Null unless the client has a session. Shared with the Fetch that is in progress.
   std::shared_ptr<FetchSession>& get_session() { return session_; }
+  ValidationTracker& get_validations() { return validations_; }
 
  private:
   struct Wait {
@@ -62,6 +64,7 @@ class FetchWaits {
   std::uint64_t last_wait_id_ = 0;
   std::shared_ptr<FetchHistory> history_ = std::make_shared<FetchHistory>();
   std::shared_ptr<FetchSession> session_;
+  ValidationTracker validations_;
   Lifetime lifetime_;
 };
 

@@ -67,6 +67,7 @@ class FetchOperation final : public FetchWaits::Listener,
   void start_queries() {
     waits_.set_listener(weak_from_this());
     for (Cursor& cursor : cursors_) {
+      waits_.get_validations().record_fetch(cursor.group, cursor.client_epoch);
       if (is_long_poll() && adopt_wait(cursor)) continue;
       ++query_count_;
       cursor.is_query_pending = true;

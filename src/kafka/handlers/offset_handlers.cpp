@@ -1,5 +1,7 @@
 #include <map>
 
+#include "kafka/connection/connection.h"
+#include "kafka/connection/fetch_waits.h"
 #include "kafka/handlers/change_log.h"
 #include "kafka/handlers/handlers.h"
 #include "kafka/handlers/partition_reply.h"
@@ -77,9 +79,44 @@ void submit_query(const CallPointer& call, GroupId group, const DeleteRecordsPar
       });
 }
 
-void run_query(const CallPointer& call, GroupId group, const auto& query, auto& result,
-               Task on_done) {
-  submit_query(call, group, query, result, std::move(on_done));
+// librdkafka's bindings send software names of their own, and it knows only this version.
+bool may_be_librdkafka(const Call& call) {
+  constexpr ApiVersion kLibrdkafkaVersion = 2;
+  return call.frame.version == kLibrdkafkaVersion &&
+         call.get_connection().get_session().software == ClientSoftware::kOther;
+}
+
+// See ValidationTracker. A second query finds where the client's current epoch starts, which is the
+// end of the requested one unless a Fetch can have returned records of an epoch in between.
+void run_query(const CallPointer& call, GroupId group, const EpochPartition& query,
+               EpochEndOffset& result, Task on_done) {
+  if (!may_be_librdkafka(*call) || query.leader_epoch < 0 ||
+      query.leader_epoch >= query.current_leader_epoch) {
+    return submit_query(call, group, query, result, std::move(on_done));
+  }
+  struct Queries {
+    EpochEndOffset previous_epoch_end;
+    int pending_count = 2;
+    Task on_done;
+  };
+  const auto queries = std::make_shared<Queries>(Queries{.on_done = std::move(on_done)});
+  const auto handle_reply = [call, group, query, &result, queries,
+                             arrival_time = call->context.loop.get_monotonic_time()] {
+    if (--queries->pending_count > 0) return;
+    KafkaError error = result.error != kNoError ? result.error : queries->previous_epoch_end.error;
+    if (error == kNoError && call->is_active() &&
+        call->get_connection().get_fetch_waits().get_validations().claim_refusal(
+            group, query, result.end_offset != queries->previous_epoch_end.end_offset, arrival_time,
+            call->context.loop.get_monotonic_time())) {
+      error = kFencedLeaderEpoch;
+    }
+    if (error != kNoError) result = {.error = error, .index = result.index};
+    queries->on_done();
+  };
+  EpochPartition previous_epoch_query = query;
+  previous_epoch_query.leader_epoch = query.current_leader_epoch - 1;
+  submit_query(call, group, query, result, handle_reply);
+  submit_query(call, group, previous_epoch_query, queries->previous_epoch_end, handle_reply);
 }
 
 void run_query(const CallPointer& call, GroupId group, const ListOffsetsPartition& query,

@@ -11,7 +11,6 @@ from harness.current_librdkafka import build_current_librdkafka
 from harness.faults.network import replace_chain
 from harness.scenarios.appends import append_values
 from harness.scenarios.primaries import wait_for_preferred_primary
-from harness.symptoms import check_symptom
 from harness.upgrade import upgrade_node
 
 pytestmark = pytest.mark.bug(160)
@@ -35,7 +34,6 @@ while True:
 """
 
 
-@pytest.mark.known_bug(160, is_race=True)
 def test_prefetched_record_is_not_skipped(start_fault_cluster, tmp_path, request):
     def count_log_lines(*texts):
         return sum(map(log_path.read_text().count, texts))
@@ -76,5 +74,4 @@ def test_prefetched_record_is_not_skipped(start_fault_cluster, tmp_path, request
 
     consumer.write_lines(["poll"])
     consumer.wait_for_events("consumed")
-    with check_symptom():
-        assert consumer.events[0]["offset"] == 0
+    assert consumer.events[0]["offset"] == 0

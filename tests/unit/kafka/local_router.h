@@ -55,6 +55,14 @@ class LocalRouter : public vsr::RequestRouter {
     replica.start_view();
   }
 
+  void start_leader_epoch(GroupId group, LeaderEpoch epoch) {
+    Replica& replica = get_replica(group);
+    while (replica.machine->find_client_epoch() < epoch) {
+      replica.machine->stop_leading();
+      replica.start_view();
+    }
+  }
+
   void set_coordinator_format(FormatVersion version) {
     Replica& replica = get_replica({kConsumerGroupTopic, 0});
     replica.host.propose_format(version);

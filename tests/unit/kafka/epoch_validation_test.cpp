@@ -1,0 +1,90 @@
+#include <gtest/gtest.h>
+
+#include "kafka/connection/validation_tracker.h"
+#include "test_broker.h"
+
+namespace vrlog::kafka {
+namespace {
+
+constexpr ApiVersion kLibrdkafkaVersion = 2;
+
+// Epochs 10 and 20 have one record each, and the primary has epoch 30.
+class EpochValidation : public testing::Test, public TestBroker {
+ protected:
+  EpochValidation() {
+    for (const std::int32_t epoch : {10, 20}) {
+      start_epoch(epoch);
+      producer.call_broker(make_produce(0, "value"));
+    }
+    start_epoch(30);
+    consumer.call_broker(
+        ApiVersionsRequest{.software_name = "librdkafka", .software_version = "2"});
+  }
+
+  void start_epoch(std::int32_t epoch) {
+    router.start_leader_epoch(get_partition(0), LeaderEpoch(epoch));
+  }
+
+  EpochEndOffset validate_epoch(std::int32_t epoch, std::int32_t current_epoch = 30,
+                                ApiVersion version = kLibrdkafkaVersion) {
+    const OffsetForLeaderEpochRequest request{
+        .topics = {{kTopic, {{.current_leader_epoch = current_epoch, .leader_epoch = epoch}}}}};
+    return get_first_partition(consumer.call_broker(request, version));
+  }
+
+  void fetch_at_epoch(std::int32_t epoch) {
+    consumer.call_broker(
+        FetchRequest{.topics = {{.name = kTopic, .partitions = {{.current_leader_epoch = epoch}}}}},
+        12);
+  }
+
+  TestClient producer{*this};
+  TestClient consumer{*this};
+};
+
+TEST_F(EpochValidation, AnswersAtOnceWithoutIntermediateRecords) {
+  EXPECT_EQ(validate_epoch(20).end_offset, 2);
+  start_epoch(40);
+  EXPECT_EQ(validate_epoch(20, 40).end_offset, 2);
+  fetch_at_epoch(40);
+  EXPECT_EQ(validate_epoch(10, 40).end_offset, 1);
+}
+
+TEST_F(EpochValidation, RefusesOnceInEachEpochIfPositionCanHaveMoved) {
+  for (const std::int32_t current_epoch : {30, 40}) {
+    start_epoch(current_epoch);
+    const EpochEndOffset refusal = validate_epoch(10, current_epoch);
+    EXPECT_EQ(refusal.error, kFencedLeaderEpoch);
+    EXPECT_EQ(refusal.end_offset, -1);
+    EXPECT_EQ(validate_epoch(10, current_epoch).end_offset, 1);
+    world.run_for(1s);
+    EXPECT_EQ(validate_epoch(10, current_epoch).end_offset, 1);
+  }
+}
+
+TEST_F(EpochValidation, RefusesQueryThatFollowsFetchAtItsCurrentEpoch) {
+  fetch_at_epoch(30);
+  EXPECT_EQ(validate_epoch(20).error, kFencedLeaderEpoch);
+  EXPECT_EQ(validate_epoch(20).end_offset, 2);
+}
+
+TEST_F(EpochValidation, RefusesBoundedNumberOfRetriesByClientTimer) {
+  for (int count = 0; count < ValidationTracker::kMaxRefusalCount; ++count) {
+    EXPECT_EQ(validate_epoch(10).error, kFencedLeaderEpoch);
+    world.run_for(ValidationTracker::kClientRetryDelay);
+  }
+  EXPECT_EQ(validate_epoch(10).end_offset, 1);
+}
+
+TEST_F(EpochValidation, AnswersLateQueryAboutNewPosition) {
+  EXPECT_EQ(validate_epoch(10).error, kFencedLeaderEpoch);
+  world.run_for(1s);
+  EXPECT_EQ(validate_epoch(15).end_offset, 1);
+}
+
+TEST_F(EpochValidation, AnswersOtherClientsAtOnce) {
+  EXPECT_EQ(validate_epoch(10, 30, OffsetForLeaderEpochRequest::kApi.max_version).end_offset, 1);
+}
+
+}  // namespace
+}  // namespace vrlog::kafka
