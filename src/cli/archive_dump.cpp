@@ -51,7 +51,7 @@ Result<Offset> print_checkpoint(const std::string& path) {
       TRY(storage::read_frame_file(io::get_linux_disk(), path, format::kSupportedVersions));
   const auto file = TRY(format::decode_frame<storage::CheckpointFile>(frame));
   const auto snapshot =
-      TRY(format::decode_value<node::ReplicaSnapshot>(file.content, frame.envelope.version));
+      TRY(format::decode_value<replica::ReplicaSnapshot>(file.content, frame.envelope.version));
   std::string type_name = file.group == kControlGroup ? "control.Command" : "partition.Snapshot";
   if (file.group.topic == kConsumerGroupTopic) type_name = "kafka.CoordinatorState";
   const format::Catalog catalog = node::make_catalog();

@@ -93,21 +93,22 @@ class ClusterVerifier::GroupComparison {
       return finish_comparison({});
     membership_ = assignment->membership;
     nodes_ = assignment->list_member_nodes();
-    call_members(DescribeReplica{}, &GroupComparison::compare_states);
+    call_members(replica::DescribeReplica{}, &GroupComparison::compare_states);
   }
 
-  void compare_states(const std::vector<DescribeReplica::Reply>& replies) {
+  void compare_states(const std::vector<replica::DescribeReplica::Reply>& replies) {
     Offset highest_end;
     for (std::size_t index = 0; index < replies.size(); ++index) {
-      const DescribeReplica::Reply& reply = replies[index];
+      const replica::DescribeReplica::Reply& reply = replies[index];
       if (!membership_.contains(reply.identity)) {
         return retry_comparison(
             fmt::format("node {} has lost its member, and has only a learner", nodes_[index]));
       }
-      const bool differs = std::ranges::any_of(replies, [&](const DescribeReplica::Reply& other) {
-        return other.applied.op == reply.applied.op &&
-               (other.applied != reply.applied || other.state_digest != reply.state_digest);
-      });
+      const bool differs =
+          std::ranges::any_of(replies, [&](const replica::DescribeReplica::Reply& other) {
+            return other.applied.op == reply.applied.op &&
+                   (other.applied != reply.applied || other.state_digest != reply.state_digest);
+          });
       if (differs || reply.has_digest_mismatch) {
         return finish_comparison(
             fmt::format("the state digest of node {} at op={} differs from a peer's", nodes_[index],
@@ -127,19 +128,21 @@ class ClusterVerifier::GroupComparison {
 
   void checksum_records() {
     if (position_ >= *end_) return finish_comparison({});
-    call_members(ChecksumRecords{.range = {position_, *end_}, .max_size = bytes_per_call_},
+    call_members(replica::ChecksumRecords{.range = {position_, *end_}, .max_size = bytes_per_call_},
                  &GroupComparison::align_checksums);
   }
 
   // A member stops after the read that exceeds max_size, and damage can shorten its reads.
-  void align_checksums(const std::vector<ChecksumRecords::Reply>& replies) {
-    const auto [shortest, longest] = std::ranges::minmax(replies, {}, &ChecksumRecords::Reply::end);
+  void align_checksums(const std::vector<replica::ChecksumRecords::Reply>& replies) {
+    const auto [shortest, longest] =
+        std::ranges::minmax(replies, {}, &replica::ChecksumRecords::Reply::end);
     if (shortest.end == longest.end) return compare_checksums(replies);
-    call_members(ChecksumRecords{.range = {position_, shortest.end}, .max_size = UINT64_MAX},
-                 &GroupComparison::compare_checksums);
+    call_members(
+        replica::ChecksumRecords{.range = {position_, shortest.end}, .max_size = UINT64_MAX},
+        &GroupComparison::compare_checksums);
   }
 
-  void compare_checksums(const std::vector<ChecksumRecords::Reply>& replies) {
+  void compare_checksums(const std::vector<replica::ChecksumRecords::Reply>& replies) {
     for (std::size_t index = 0; index < replies.size(); ++index) {
       if (replies[index] == replies.front() && replies[index].end > position_) continue;
       return finish_comparison(
@@ -190,7 +193,7 @@ class ClusterVerifier::GroupComparison {
   MonotonicTime progress_time_;
 };
 
-ClusterVerifier::ClusterVerifier(io::EventLoop& loop, ReplicaCaller& caller,
+ClusterVerifier::ClusterVerifier(io::EventLoop& loop, replica::ReplicaCaller& caller,
                                  const ClusterView& view)
     : loop_(loop), caller_(caller), view_(view) {}
 

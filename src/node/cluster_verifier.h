@@ -14,7 +14,7 @@ namespace vrlog::node {
 // cannot be compared counts as a difference.
 class ClusterVerifier {
  public:
-  ClusterVerifier(io::EventLoop& loop, ReplicaCaller& caller, const ClusterView& view);
+  ClusterVerifier(io::EventLoop& loop, replica::ReplicaCaller& caller, const ClusterView& view);
   ~ClusterVerifier();
 
   // Reports the response of `cluster.verify`. Only the control primary, which agent asks, knows of
@@ -28,7 +28,7 @@ class ClusterVerifier {
   void compare_next_group(const std::shared_ptr<Run>& run, Task on_last);
 
   io::EventLoop& loop_;
-  ReplicaCaller& caller_;
+  replica::ReplicaCaller& caller_;
   const ClusterView& view_;
   std::list<GroupComparison> comparisons_;
 };

@@ -25,7 +25,7 @@ bool awaits_confirmation(const control::ClusterMetadata& metadata, const control
 void drain_demoted_replicas(const control::ClusterMetadata& metadata, Shard& shard, Task on_done) {
   const Completion completion(std::move(on_done));
   if (const ShardReplicas* replicas = shard.get_replicas()) {
-    replicas->for_each_replica([&](HostedReplica& replica) {
+    replicas->for_each_replica([&](replica::HostedReplica& replica) {
       if (!replica.has_pending_proposals()) return;
       const control::Topic* topic = metadata.find_topic(replica.get_group().topic);
       if (topic != nullptr && topic->config.has_mirror_change && topic->config.is_mirror_target)

@@ -16,9 +16,10 @@ Result<> check_replica(io::Disk& disk, const std::string& path,
     if (entry.kind != format::EntryKind::kSetFormat) continue;
     TRY(vsr::parse_peer_entry(entry.frame, replica.group, versions));
   }
-  ReplicaSnapshot snapshot;
+  replica::ReplicaSnapshot snapshot;
   if (const auto& checkpoint = replica.checkpoint) {
-    snapshot = TRY(format::decode_value<ReplicaSnapshot>(checkpoint->content, checkpoint->version));
+    snapshot = TRY(
+        format::decode_value<replica::ReplicaSnapshot>(checkpoint->content, checkpoint->version));
   }
   // A replica that has lost its record or checkpoint is replaced, and its segments are deleted.
   if (replica.group.topic < kFirstUserTopic || !replica.state || replica.is_checkpoint_lost) {

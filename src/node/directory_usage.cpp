@@ -9,9 +9,9 @@ using ReplicaSizes = std::map<std::string, std::map<GroupId, std::uint64_t>>;
 ReplicaSizes list_replica_sizes(Shard& shard) {
   ReplicaSizes sizes;
   if (shard.get_replicas() == nullptr) return sizes;
-  shard.get_replicas()->for_each_set([&](const ReplicaSet& set) {
+  shard.get_replicas()->for_each_set([&](const replica::ReplicaSet& set) {
     auto& volume_sizes = sizes[set.get_volume().get_path()];
-    set.for_each_replica([&](const HostedReplica& replica) {
+    set.for_each_replica([&](const replica::HostedReplica& replica) {
       if (const vsr::RecordStore* records = replica.get_machine().get_record_store())
         volume_sizes[replica.get_group()] = records->get_stored_size();
     });

@@ -11,7 +11,7 @@ void resolve_forks(const ShardSet& shards, NodeId node_id, control::Agent::Admin
       [](Shard& shard) {
         std::size_t replica_count = 0;
         if (shard.get_replicas() == nullptr) return replica_count;
-        shard.get_replicas()->for_each_replica([&](HostedReplica& replica) {
+        shard.get_replicas()->for_each_replica([&](replica::HostedReplica& replica) {
           if (!replica.get_protocol().get_fork()) return;
           replica.get_fork_monitor().request_resolution();
           ++replica_count;

@@ -33,18 +33,18 @@ ShardReport make_shard_report(Shard& shard, const control::ClusterMetadata& meta
   const ShardReplicas* replicas = shard.get_replicas();
   if (replicas == nullptr) return {};
   FormatVersion lowest_version = control::get_active_versions(metadata).min;
-  const auto has_older_writes = [&](ReplicaSet& set) {
+  const auto has_older_writes = [&](replica::ReplicaSet& set) {
     return set.get_context().store.has_writes_below(lowest_version);
   };
   should_check_conversion |= replicas->search_sets(has_older_writes);
   ShardReport report{replicas->get_wal_position(), replicas->are_all_disks_full(),
                      should_check_conversion};
-  replicas->for_each_set([&](ReplicaSet& set) {
+  replicas->for_each_set([&](replica::ReplicaSet& set) {
     report.newest_version =
         std::max(report.newest_version, set.get_context().store.get_newest_version());
   });
   if (!should_check_conversion) return report;
-  replicas->for_each_replica([&](HostedReplica& replica) {
+  replicas->for_each_replica([&](replica::HostedReplica& replica) {
     const control::Topic* topic = metadata.find_topic(replica.get_group().topic);
     const format::DurableState& state = replica.get_protocol().get_durable_state();
     // A sealed group may never commit again, so finalize leaves it at its version.

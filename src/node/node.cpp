@@ -57,8 +57,8 @@ void start_final_checkpoints(Shard& shard) {
   // The clients of a group that no other member has taken over wait until the successor has booted.
   bool is_urgent = false;
   shard.get_replicas()->for_each_replica(
-      [&](const HostedReplica& replica) { is_urgent |= replica.is_leading(); });
-  shard.get_replicas()->for_each_replica([is_urgent](HostedReplica& replica) {
+      [&](const replica::HostedReplica& replica) { is_urgent |= replica.is_leading(); });
+  shard.get_replicas()->for_each_replica([is_urgent](replica::HostedReplica& replica) {
     replica.stop_admitting();
     replica.get_checkpointer().start_final_checkpoint(is_urgent);
   });
@@ -368,7 +368,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     const bool is_draining = is_drain_requested_ || health_monitor_->is_slow();
     shards_.post_to_all([is_draining](Shard& shard) {
       if (const ShardReplicas* replicas = shard.get_replicas())
-        replicas->for_each_set([=](ReplicaSet& set) { set.set_draining(is_draining); });
+        replicas->for_each_set([=](replica::ReplicaSet& set) { set.set_draining(is_draining); });
     });
   }
 
@@ -520,7 +520,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     // The release that the cluster accepts might refuse the directory that this one formatted.
     if (error.code == ErrorCode::kUnsupportedVersion && store_ &&
         store_->get_record().cluster_id == ClusterId{}) {
-      for (const VolumeStatus& volume : volumes_.list_statuses()) {
+      for (const replica::VolumeStatus& volume : volumes_.list_statuses()) {
         if (!volume.failure.empty()) continue;
         if (const Result<> erased = storage::erase_directory(loop_.get_disk(), volume.path);
             !erased)

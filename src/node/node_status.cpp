@@ -13,7 +13,7 @@ struct ShardStatus {
   std::vector<nlohmann::json> replicas;
 };
 
-nlohmann::json describe_replica(const HostedReplica& replica,
+nlohmann::json describe_replica(const replica::HostedReplica& replica,
                                 const control::ClusterMetadata& metadata) {
   const vsr::Replica& protocol = replica.get_protocol();
   const vsr::ReplicaStatus status = protocol.get_status();
@@ -24,7 +24,7 @@ nlohmann::json describe_replica(const HostedReplica& replica,
       {"partition", replica.get_group().partition},
       {"role", get_role_name(status.role)},
       {"wait_reason",
-       protocol.get_fork() ? describe_fork(*protocol.get_fork()) : status.wait_reason},
+       protocol.get_fork() ? replica::describe_fork(*protocol.get_fork()) : status.wait_reason},
       {"membership_epoch", status.view.epoch.value},
       {"view", status.view.view.value},
       {"leader_epoch", replica.get_leader_epoch().value},
@@ -42,9 +42,9 @@ nlohmann::json describe_replica(const HostedReplica& replica,
       {"is_damaged", status.has_holes || (records != nullptr && records->find_damaged_range())}};
 }
 
-nlohmann::json describe_disks(const std::vector<VolumeStatus>& volumes) {
+nlohmann::json describe_disks(const std::vector<replica::VolumeStatus>& volumes) {
   nlohmann::json disks = nlohmann::json::array();
-  for (const VolumeStatus& volume : volumes) {
+  for (const replica::VolumeStatus& volume : volumes) {
     const char* state = volume.is_full ? "full" : "ok";
     disks.push_back({{"data_directory", volume.path},
                      {"state", volume.failure.empty() ? state : "failed"},
@@ -59,8 +59,8 @@ nlohmann::json describe_disks(const std::vector<VolumeStatus>& volumes) {
 ShardStatus make_shard_status(Shard& shard, const NodeOptions& options) {
   ShardStatus status{.pending_work = find_pending_shard_work(shard, options)};
   if (shard.get_replicas() == nullptr) return status;
-  shard.get_replicas()->for_each_set([&](const ReplicaSet& set) {
-    set.for_each_replica([&](const HostedReplica& replica) {
+  shard.get_replicas()->for_each_set([&](const replica::ReplicaSet& set) {
+    set.for_each_replica([&](const replica::HostedReplica& replica) {
       status.is_voting = status.is_voting || replica.is_voting();
       status.replicas.push_back(describe_replica(replica, *shard.get_view().metadata));
       status.replicas.back()["data_directory"] = set.get_volume().get_path();
@@ -78,7 +78,7 @@ std::string_view get_role_name(vsr::Role role) {
 
 void collect_node_status(const ShardSet& shards, const NodeOptions& options,
                          const control::Agent& agent, const control::NodeReport& report,
-                         Readiness readiness, const std::vector<VolumeStatus>& volumes,
+                         Readiness readiness, const std::vector<replica::VolumeStatus>& volumes,
                          Function<void(Result<nlohmann::json>)> on_done) {
   const auto query = [&options](Shard& shard) { return make_shard_status(shard, options); };
   shards.query_all(query, [&options, &agent, readiness = std::move(readiness),

@@ -6,10 +6,10 @@
 namespace vrlog::node {
 namespace {
 
-void record_failure(Volume& volume, const Error& error) {
+void record_failure(replica::Volume& volume, const Error& error) {
   log_error("event=disk_failed path={:?} reason={:?} effect={:?}", volume.get_path(), error.message,
             "its replicas are refilled in the other data directories");
-  volume.update_status([&](VolumeStatus& status) { status.failure = error.message; });
+  volume.update_status([&](replica::VolumeStatus& status) { status.failure = error.message; });
 }
 
 }  // namespace
@@ -44,7 +44,7 @@ Result<> NodeVolumes::open_volumes(const std::vector<std::string>& paths,
 std::vector<ShardVolume> NodeVolumes::list_shard_volumes(storage::VolumeSet& volumes,
                                                          std::size_t shard_index) {
   std::vector<ShardVolume> result;
-  for (Volume& volume : volumes_) {
+  for (replica::Volume& volume : volumes_) {
     for (storage::DataDirectory& directory : volumes.directories) {
       if (directory.options.path != volume.get_path()) continue;
       result.push_back(
@@ -62,21 +62,21 @@ void NodeVolumes::release_store(Task on_released) {
   });
 }
 
-std::vector<VolumeStatus> NodeVolumes::list_statuses() const {
-  std::vector<VolumeStatus> statuses;
-  for (const Volume& volume : volumes_) {
-    VolumeStatus& status = statuses.emplace_back(volume.get_status());
+std::vector<replica::VolumeStatus> NodeVolumes::list_statuses() const {
+  std::vector<replica::VolumeStatus> statuses;
+  for (const replica::Volume& volume : volumes_) {
+    replica::VolumeStatus& status = statuses.emplace_back(volume.get_status());
     if (!status.failure.empty()) status = {.path = status.path, .failure = status.failure};
   }
   return statuses;
 }
 
-Volume& NodeVolumes::get_volume(const std::string& path) {
-  return *std::ranges::find(volumes_, path, &Volume::get_path);
+replica::Volume& NodeVolumes::get_volume(const std::string& path) {
+  return *std::ranges::find(volumes_, path, &replica::Volume::get_path);
 }
 
 void NodeVolumes::fail_volume(const std::string& path, const Error& error) {
-  Volume& volume = get_volume(path);
+  replica::Volume& volume = get_volume(path);
   if (!volume.get_status().failure.empty()) return;
   if (usable_count_ == 1) return environment_.stop_node(error);
   hit_probe<"node.volume_failed">();

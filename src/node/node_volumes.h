@@ -26,15 +26,15 @@ class NodeVolumes {
   void release_store(Task on_released);
 
   // In the order of the configuration. Thread-safe.
-  std::vector<VolumeStatus> list_statuses() const;
+  std::vector<replica::VolumeStatus> list_statuses() const;
 
  private:
-  Volume& get_volume(const std::string& path);
+  replica::Volume& get_volume(const std::string& path);
   void fail_volume(const std::string& path, const Error& error);
 
   const ShardSet& shards_;
   NodeEnvironment& environment_;
-  std::deque<Volume> volumes_;
+  std::deque<replica::Volume> volumes_;
   std::size_t usable_count_ = 0;
   std::vector<std::unique_ptr<io::EventLoop>> owned_loops_;
   // By the volume's path and the shard's index.

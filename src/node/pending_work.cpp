@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kMaxPendingReturnDelay = 1min;
 
 std::string_view find_pending_primary_work(const ClusterView& view, const NodeOptions& options,
-                                           const HostedReplica& replica,
+                                           const replica::HostedReplica& replica,
                                            const control::Assignment& assignment) {
   const vsr::Replica& protocol = replica.get_protocol();
   const control::LeaderInfo* leader = view.find_leader(replica.get_group());
@@ -28,7 +28,7 @@ std::string_view find_pending_primary_work(const ClusterView& view, const NodeOp
 }
 
 std::string_view find_pending_replica_work(const ClusterView& view, const NodeOptions& options,
-                                           HostedReplica& replica) {
+                                           replica::HostedReplica& replica) {
   const vsr::ReplicaStatus status = replica.get_protocol().get_status();
   if (replica.is_transferring()) return "a state transfer or a repair is in progress";
   if (status.applied < status.head) return "entries are not applied";
@@ -55,7 +55,8 @@ std::string find_pending_shard_work(Shard& shard, const NodeOptions& options) {
   const ShardReplicas* replicas = shard.get_replicas();
   if (replicas == nullptr) return "the node has released its data directory";
   if (replicas->is_moving_replica()) return "a replica is moving to another disk";
-  if (replicas->search_sets([](ReplicaSet& set) { return set.get_context().store.is_purging(); }))
+  if (replicas->search_sets(
+          [](replica::ReplicaSet& set) { return set.get_context().store.is_purging(); }))
     return "a WAL is being purged";
   const ClusterView& view = shard.get_view();
   const auto is_relevant = [&](GroupId group) {
@@ -64,11 +65,12 @@ std::string find_pending_shard_work(Shard& shard, const NodeOptions& options) {
   if (const auto problem = replicas->find_problem(is_relevant))
     return describe_problem(shard, problem->first, problem->second);
   std::string_view work;
-  const HostedReplica* busy_replica = replicas->find_replica_if([&](HostedReplica& replica) {
-    work =
-        is_relevant(replica.get_group()) ? find_pending_replica_work(view, options, replica) : "";
-    return !work.empty();
-  });
+  const replica::HostedReplica* busy_replica =
+      replicas->find_replica_if([&](replica::HostedReplica& replica) {
+        work = is_relevant(replica.get_group()) ? find_pending_replica_work(view, options, replica)
+                                                : "";
+        return !work.empty();
+      });
   return busy_replica != nullptr ? describe_problem(shard, busy_replica->get_group(), work) : "";
 }
 

@@ -18,16 +18,17 @@ struct ShardProblems {
   std::uint64_t refused_connection_count = 0;
 };
 
-void add_low_space_keys(const ReplicaSet& set, std::set<GroupId>& keys) {
+void add_low_space_keys(const replica::ReplicaSet& set, std::set<GroupId>& keys) {
   keys.insert(control::kLowSpaceListKey);
   for (const GroupId group : set.list_groups()) {
     if (group != kControlGroup) keys.insert(control::get_low_space_key(group));
   }
 }
 
-void add_disk_problems(const NodeOptions& options, ReplicaSet& set, ShardProblems& result) {
+void add_disk_problems(const NodeOptions& options, replica::ReplicaSet& set,
+                       ShardProblems& result) {
   NodeProblems& problems = result.problems;
-  const ReplicaContext& context = set.get_context();
+  const replica::ReplicaContext& context = set.get_context();
   const bool has_several_disks = options.data_directories.size() > 1;
   const std::string disk =
       has_several_disks ? fmt::format("its disk {:?}", set.get_volume().get_path()) : "its disk";
@@ -49,7 +50,7 @@ void add_disk_problems(const NodeOptions& options, ReplicaSet& set, ShardProblem
 }
 
 void add_disk_failures(const NodeVolumes& volumes, NodeProblems& problems) {
-  for (const VolumeStatus& volume : volumes.list_statuses()) {
+  for (const replica::VolumeStatus& volume : volumes.list_statuses()) {
     if (volume.failure.empty()) continue;
     std::string& description = problems[NodeProblem::kDiskFailure];
     description += fmt::format("{}its disk {:?} has failed: {}", description.empty() ? "" : "; ",
@@ -65,7 +66,7 @@ ShardProblems list_shard_problems(Shard& shard) {
       health != nullptr && health->is_slow())
     result.problems[NodeProblem::kSlow] = health->describe_problem();
   shard.get_replicas()->for_each_set(
-      [&](ReplicaSet& set) { add_disk_problems(shard.get_options(), set, result); });
+      [&](replica::ReplicaSet& set) { add_disk_problems(shard.get_options(), set, result); });
   if (const std::optional<GroupId> group = shard.get_replicas()->find_full_producer_table()) {
     const control::Topic* topic = shard.get_view().metadata->find_topic(group->topic);
     result.problems[NodeProblem::kProducerTable] = fmt::format(

@@ -29,7 +29,7 @@ ShardReadiness check_shard(Shard& shard, bool should_check_peers) {
   if (!readiness.waiting_for.empty()) return readiness;
   if (shard.get_replicas()->are_all_disks_full()) return {.waiting_for = "the disk is full"};
   const ClusterView& view = shard.get_view();
-  shard.get_replicas()->for_each_replica([&](const HostedReplica& replica) {
+  shard.get_replicas()->for_each_replica([&](const replica::HostedReplica& replica) {
     const GroupId group = replica.get_group();
     if (!readiness.waiting_for.empty() || !is_in_service(shard, group)) return;
     const NodeId node = replica.get_protocol().get_durable_state().identity.node;
@@ -38,10 +38,11 @@ ShardReadiness check_shard(Shard& shard, bool should_check_peers) {
       readiness.waiting_for = describe_problem(shard, group, "peers are refilling it");
     } else if (should_check_peers && !has_spare_member(view, group, node)) {
       readiness.groups_without_spare.push_back(group);
-    } else if (should_check_peers && shard.get_replicas()->search_sets([=](const ReplicaSet& set) {
-                 return set.needs_repair(group);
-               })) {
-      readiness.restart_blocker = describe_problem(shard, group, ReplicaSet::kRepairProblem);
+    } else if (should_check_peers &&
+               shard.get_replicas()->search_sets(
+                   [=](const replica::ReplicaSet& set) { return set.needs_repair(group); })) {
+      readiness.restart_blocker =
+          describe_problem(shard, group, replica::ReplicaSet::kRepairProblem);
     }
   });
   return readiness;
@@ -50,7 +51,7 @@ ShardReadiness check_shard(Shard& shard, bool should_check_peers) {
 // Unlike check_shard, it reads no replica, and so leaves sealed groups to that.
 bool has_group_without_spare(Shard& shard) {
   const ClusterView& view = shard.get_view();
-  const auto check_set = [&](ReplicaSet& set) {
+  const auto check_set = [&](replica::ReplicaSet& set) {
     return std::ranges::any_of(std::views::reverse(set.get_running_groups()), [&](GroupId group) {
       return control::is_in_service(*view.metadata, group) &&
              !has_spare_member(view, group, set.get_context().options.node_id);

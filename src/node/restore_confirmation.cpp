@@ -16,7 +16,7 @@ bool is_waiting_for_operator(const vsr::Replica& protocol) {
          protocol.get_status().awaited_nodes.empty();
 }
 
-void confirm_loss(HostedReplica& replica, const ClusterView& view, WallTime wall_time) {
+void confirm_loss(replica::HostedReplica& replica, const ClusterView& view, WallTime wall_time) {
   View min_view;
   std::set<NodeId> excluded_primaries;
   if (const std::optional<LeaderEpoch> epoch = replica.get_machine().find_client_epoch()) {
@@ -43,7 +43,7 @@ Json confirm_shard(Shard& shard) {
   std::size_t set_count = 0;
   bool has_all_disks = false;
   WallTime wall_time;
-  shard.get_replicas()->for_each_set([&](ReplicaSet& set) {
+  shard.get_replicas()->for_each_set([&](replica::ReplicaSet& set) {
     set.confirm_restore();
     has_all_disks = ++set_count == shard.get_options().list_data_directories().size();
     wall_time = set.get_context().loop.get_wall_time();
@@ -55,20 +55,20 @@ Json confirm_shard(Shard& shard) {
                          {"end_offset", end_offset.value},
                          {"was_waiting", was_waiting}});
   };
-  shard.get_replicas()->for_each_set([&](ReplicaSet& set) {
+  shard.get_replicas()->for_each_set([&](replica::ReplicaSet& set) {
     if (!has_all_disks) return;
     for (const GroupId group : set.confirm_unusable_replicas()) {
       log_warning("event=restore_confirmed group={} has_durable_record=false", group);
       add_replica(group, Offset{0}, true);
     }
     for (const GroupId group : set.list_groups()) {
-      const UnusableSegments* segments = set.find_unusable_segments(group);
+      const replica::UnusableSegments* segments = set.find_unusable_segments(group);
       if (segments == nullptr || !segments->needs_salvage()) continue;
       add_replica(group, Offset{0}, false);
       confirmed.back()["needs_salvage"] = true;
     }
   });
-  shard.get_replicas()->for_each_replica([&](HostedReplica& replica) {
+  shard.get_replicas()->for_each_replica([&](replica::HostedReplica& replica) {
     const vsr::Replica& protocol = replica.get_protocol();
     if (!protocol.needs_loss_confirmation() && !protocol.needs_epoch_confirmation()) return;
     // A disk that is out of service can return with the member that this learner would replace.

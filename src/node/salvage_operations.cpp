@@ -35,7 +35,7 @@ Result<ReadArguments> parse_arguments(const control::ClusterMetadata& metadata,
   return ReadArguments{group, node, offset};
 }
 
-Json make_response(const SalvageRecords::Reply& reply) {
+Json make_response(const replica::SalvageRecords::Reply& reply) {
   return {
       {"start_offset", reply.stored.start.value},
       {"committed_end_offset", reply.stored.end.value},
@@ -45,7 +45,7 @@ Json make_response(const SalvageRecords::Reply& reply) {
 }
 
 // partition has the members topic and partition.
-void seal_group(ReplicaCaller& caller, const control::ClusterMetadata& metadata,
+void seal_group(replica::ReplicaCaller& caller, const control::ClusterMetadata& metadata,
                 const Json& partition, Function<void(Result<Json>)> on_done) {
   const Result<GroupId> group = parse_group(metadata, partition);
   if (!group) return on_done(tl::make_unexpected(group.error()));
@@ -55,9 +55,9 @@ void seal_group(ReplicaCaller& caller, const control::ClusterMetadata& metadata,
   });
   for (const auto& [node, info] : metadata.nodes) {
     if (!metadata.find_assignment(*group)->includes_node(node)) continue;
-    caller.call_replica(node, *group, SealReplica{},
+    caller.call_replica(node, *group, replica::SealReplica{},
                         [unsealed_nodes, id = node.value, finish_part = completion.add_part()](
-                            const Result<SealReplica::Reply>& reply) mutable {
+                            const Result<replica::SealReplica::Reply>& reply) mutable {
                           if (!reply) unsealed_nodes->insert(id);
                           finish_part();
                         });
@@ -80,18 +80,18 @@ Result<GroupId> parse_group(const control::ClusterMetadata& metadata, const Json
   return GroupId{topic->id, static_cast<std::uint32_t>(partition)};
 }
 
-void read_replica(ReplicaCaller& caller, const control::ClusterMetadata& metadata,
+void read_replica(replica::ReplicaCaller& caller, const control::ClusterMetadata& metadata,
                   const Json& arguments, Function<void(Result<Json>)> on_done) {
   const Result<ReadArguments> parsed = parse_arguments(metadata, arguments);
   if (!parsed) return on_done(tl::make_unexpected(parsed.error()));
   caller.call_replica(
-      parsed->node, parsed->group, SalvageRecords{parsed->offset},
-      [on_done = std::move(on_done)](const Result<SalvageRecords::Reply>& reply) mutable {
+      parsed->node, parsed->group, replica::SalvageRecords{parsed->offset},
+      [on_done = std::move(on_done)](const Result<replica::SalvageRecords::Reply>& reply) mutable {
         on_done(reply.map(make_response));
       });
 }
 
-void seal_replicas(ReplicaCaller& caller, const control::ClusterMetadata& metadata,
+void seal_replicas(replica::ReplicaCaller& caller, const control::ClusterMetadata& metadata,
                    const Json& arguments, Function<void(Result<Json>)> on_done) {
   if (arguments.size() != 3 || arguments.value("force", Json()) != Json(true)) {
     return on_done(make_error(ErrorCode::kInvalidArgument,
@@ -100,7 +100,7 @@ void seal_replicas(ReplicaCaller& caller, const control::ClusterMetadata& metada
   seal_group(caller, metadata, arguments, std::move(on_done));
 }
 
-void seal_partition(ReplicaCaller& caller, control::Agent& agent, const Json& arguments,
+void seal_partition(replica::ReplicaCaller& caller, control::Agent& agent, const Json& arguments,
                     control::ClientCheck is_client_connected,
                     Function<void(Result<Json>)> on_done) {
   auto on_committed = [&caller, &agent,

@@ -27,16 +27,16 @@ format::Catalog make_catalog() {
   kafka::register_schemas(catalog);
   register_process_schemas(catalog);
   catalog.add_type<PeerGenerations>("node.PeerGenerations");
-  catalog.add_type<ForwardedRequests>("node.ForwardedRequests");
-  catalog.add_type<ForwardedReplies>("node.ForwardedReplies");
-  catalog.add_type<ReplicaCall>("node.ReplicaCall");
-  catalog.add_type<ReplicaCallReply>("node.ReplicaCallReply");
-  catalog.add_type<HeartbeatBundle>("node.HeartbeatBundle");
-  catalog.add_type<RollbackNotice>("node.RollbackNotice");
+  catalog.add_type<replica::ForwardedRequests>("node.ForwardedRequests");
+  catalog.add_type<replica::ForwardedReplies>("node.ForwardedReplies");
+  catalog.add_type<replica::ReplicaCall>("node.ReplicaCall");
+  catalog.add_type<replica::ReplicaCallReply>("node.ReplicaCallReply");
+  catalog.add_type<replica::HeartbeatBundle>("node.HeartbeatBundle");
+  catalog.add_type<replica::RollbackNotice>("node.RollbackNotice");
   catalog.add_type<SilenceNotice>("node.SilenceNotice");
   catalog.add_type<HealthReport>("node.HealthReport");
-  catalog.add_type<ReplicaSnapshot>("node.ReplicaSnapshot");
-  catalog.add_type<CheckpointAnnex>("node.CheckpointAnnex");
+  catalog.add_type<replica::ReplicaSnapshot>("node.ReplicaSnapshot");
+  catalog.add_type<replica::CheckpointAnnex>("node.CheckpointAnnex");
   return catalog;
 }
 

@@ -8,7 +8,7 @@ namespace {
 
 std::string check_no_replica(Shard& shard, auto has_problem, std::string_view problem) {
   if (shard.get_replicas() == nullptr) return {};
-  const HostedReplica* replica = shard.get_replicas()->find_replica_if(has_problem);
+  const replica::HostedReplica* replica = shard.get_replicas()->find_replica_if(has_problem);
   return replica != nullptr ? describe_problem(shard, replica->get_group(), problem) : "";
 }
 
@@ -21,7 +21,7 @@ std::string describe_problem(const Shard& shard, GroupId group, std::string_view
 }
 
 std::string check_drained(Shard& shard) {
-  const auto still_leads = [&](const HostedReplica& replica) {
+  const auto still_leads = [&](const replica::HostedReplica& replica) {
     return replica.was_last_to_lead() &&
            std::ranges::any_of(
                replica.get_protocol().get_membership().members, [&](const format::Member& member) {
@@ -32,14 +32,14 @@ std::string check_drained(Shard& shard) {
 }
 
 std::string check_checkpointed(Shard& shard) {
-  const auto is_busy = [](HostedReplica& replica) {
+  const auto is_busy = [](replica::HostedReplica& replica) {
     return replica.get_checkpointer().is_busy() || replica.has_pending_proposals();
   };
   return check_no_replica(shard, is_busy, "a checkpoint or a proposal is in progress");
 }
 
 bool is_in_service(Shard& shard, GroupId group) {
-  const HostedReplica* replica = shard.get_replicas()->find_replica(group);
+  const replica::HostedReplica* replica = shard.get_replicas()->find_replica(group);
   return control::is_in_service(*shard.get_view().metadata, group,
                                 replica != nullptr && replica->get_primary() != NodeId{});
 }
@@ -52,7 +52,7 @@ std::string check_caught_up(Shard& shard) {
         !is_in_service(shard, group))
       return false;
     // A learner can copy for hours, and no majority depends on it.
-    const HostedReplica* replica = shard.get_replicas()->find_replica(group);
+    const replica::HostedReplica* replica = shard.get_replicas()->find_replica(group);
     return replica == nullptr || replica->get_protocol().get_role() != vsr::Role::kLearner;
   });
   return problem ? describe_problem(shard, problem->first, problem->second) : "";

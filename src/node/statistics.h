@@ -26,7 +26,7 @@ struct ShardStatistics : replica::ReplicaSetStatistics {
 struct NodeStatistics {
   // One element for each event loop, and one more for each further volume of a shard.
   std::vector<ShardStatistics> shards;
-  std::vector<VolumeStatus> volumes;
+  std::vector<replica::VolumeStatus> volumes;
   control::AgentStatistics agent;
   std::shared_ptr<const control::ClusterMetadata> metadata;
   // NodeId{} while this node is registered with none.

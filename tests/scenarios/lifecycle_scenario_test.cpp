@@ -44,12 +44,16 @@ class LifecycleScenario : public testing::Test {
   }
 
   // The sizes are in proportion to NodeCluster's WAL of 256 KiB.
-  NodeCluster cluster{5,
-                      5,
-                      {.replica = {.fetch_window_size = 4096},
-                       .entry_cache_size = 16 << 10,
-                       .transfer_chunk_size = 4096,
-                       .transfer_rate = 32 << 10}};
+  static node::NodeOptions make_options() {
+    node::NodeOptions options;
+    options.replica.fetch_window_size = 4096;
+    options.entry_cache_size = 16 << 10;
+    options.transfer_chunk_size = 4096;
+    options.transfer_rate = 32 << 10;
+    return options;
+  }
+
+  NodeCluster cluster{5, 5, make_options()};
   environment::World& world = cluster.world;
   environment::Random value_random{1};
   io::EventLoop& client_loop = world.add_machine("client").start_process().get_loop();

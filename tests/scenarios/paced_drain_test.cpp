@@ -29,7 +29,7 @@ TEST_F(ManyPrimaries, AreHandedOverInBatches) {
     node.node->drain_primaries(5s,
                                [&](const Result<>& result) { is_drained = result.has_value(); });
   });
-  const Duration sweep_duration = 600 * node::get_time_per_replica(600);
+  const Duration sweep_duration = 600 * replica::get_time_per_replica(600);
   cluster.world.run_for(sweep_duration / 2);
   const std::ptrdiff_t primary_count = count_primaries(2);
   EXPECT_GT(primary_count, 50);

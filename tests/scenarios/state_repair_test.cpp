@@ -20,7 +20,7 @@ void edit_checkpoint(TestNode& test_node, Function<void(partition::LogState&)> e
                     .and_then(format::decode_frame<storage::CheckpointFile>)
                     .value();
     if (file.group.topic != kFirstUserTopic) continue;
-    auto replica = format::decode_value<node::ReplicaSnapshot>(file.content, kFormat1).value();
+    auto replica = format::decode_value<replica::ReplicaSnapshot>(file.content, kFormat1).value();
     auto snapshot =
         format::decode_value<partition::Snapshot>(replica.machine_state, kFormat1).value();
     edit(snapshot.log);

@@ -538,9 +538,9 @@ TEST(VolumeCount, MostFitInTheNodeRecordAndShareTheReplicas) {
   cluster.poll_admin(1, "cluster.status", {}, {{"live_node_count", 3}});
   cluster.call_admin(1, "topic.create", {{"name", "events"}, {"partitions", 23}});
   cluster.wait_until_healthy();
-  const std::vector<node::VolumeStatus> volumes = cluster.get_statistics(1).volumes;
+  const std::vector<replica::VolumeStatus> volumes = cluster.get_statistics(1).volumes;
   EXPECT_EQ(volumes.size(), storage::kMaxVolumeCount);
-  for (const node::VolumeStatus& volume : volumes)
+  for (const replica::VolumeStatus& volume : volumes)
     EXPECT_EQ(volume.replica_count, 1) << volume.path;
 }
 

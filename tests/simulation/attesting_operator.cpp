@@ -52,7 +52,8 @@ void reinstall_new_build(SimulatedNode& node) {
 // The awaited member is on a volume that has failed and is readable again.
 void return_failed_volumes(environment::World& world, SimulatedNode& node) {
   const auto on_statistics = [&](const node::NodeStatistics& statistics) {
-    if (std::ranges::all_of(statistics.volumes, &std::string::empty, &node::VolumeStatus::failure))
+    if (std::ranges::all_of(statistics.volumes, &std::string::empty,
+                            &replica::VolumeStatus::failure))
       return;
     log_info("event=simulator_returns_volumes node={}", node.get_id());
     world.schedule_event({}, [&] { node.get_machine().kill_processes(); });

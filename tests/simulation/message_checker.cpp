@@ -20,8 +20,8 @@ void MessageChecker::observe_transmission(Sender sender,
 }
 
 void MessageChecker::check_frame(Sender sender, const format::Frame& frame) {
-  if (frame.envelope.type == node::HeartbeatBundle::kFrameType) {
-    const auto bundle = format::decode_frame<node::HeartbeatBundle>(frame).value();
+  if (frame.envelope.type == replica::HeartbeatBundle::kFrameType) {
+    const auto bundle = format::decode_frame<replica::HeartbeatBundle>(frame).value();
     for (const vsr::Heartbeat& heartbeat : bundle.heartbeats) check_message(sender, heartbeat);
   } else if (format::get_frame_family(frame.envelope.type) == format::FrameFamily::kVsr) {
     CHECK(format::dispatch_frame<vsr::Message>(frame, [&](const auto& message) {

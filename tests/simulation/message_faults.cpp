@@ -33,7 +33,7 @@ void MessageFaults::filter_frame(Bytes frame, std::vector<Buffer>& held_frames,
   const format::FrameType type = format::parse_envelope(frame).value().type;
   const bool is_protocol_frame = format::get_frame_family(type) == format::FrameFamily::kVsr;
   // A bundle describes the process at its connection's end, so it is only ever lost.
-  const bool can_lose = is_protocol_frame || type == node::HeartbeatBundle::kFrameType;
+  const bool can_lose = is_protocol_frame || type == replica::HeartbeatBundle::kFrameType;
   const bool is_lost = can_lose && random_.generate_bool(2 * probability_);
   if (!is_lost) output.append(frame);
   if (!is_protocol_frame) return;

@@ -12,7 +12,8 @@ namespace vrlog::node {
 // commit.
 class DeletionSurvey {
  public:
-  DeletionSurvey(const ReplicaContext& context, NodeServices& node, HostedReplica& replica)
+  DeletionSurvey(const replica::ReplicaContext& context, NodeServices& node,
+                 replica::HostedReplica& replica)
       : context_(context), node_(node), replica_(replica) {}
 
   // Advances the survey by one step. Returns true once a majority has answered in the leading view.
@@ -26,9 +27,9 @@ class DeletionSurvey {
   void handle_reply(std::optional<format::EpochView> view, NodeId member,
                     Result<control::PeerTopics> topics);
 
-  const ReplicaContext& context_;
+  const replica::ReplicaContext& context_;
   NodeServices& node_;
-  HostedReplica& replica_;
+  replica::HostedReplica& replica_;
   std::optional<format::EpochView> view_;
   // Includes answered_nodes_.
   std::set<NodeId> queried_nodes_;

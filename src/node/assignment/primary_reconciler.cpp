@@ -84,7 +84,7 @@ void PrimaryReconciler::reconcile_group(const control::ClusterMetadata& metadata
       !control::list_permit_holders(metadata).empty()) {
     return reconcile_primary(nullptr, progress, {}, now);
   }
-  const Duration step_duration = get_time_per_replica(context_.replica_count) *
+  const Duration step_duration = replica::get_time_per_replica(context_.replica_count) *
                                  static_cast<std::int64_t>(context_.replica_count);
   const Duration extra_delay =
       group == kControlGroup ? (20ms * std::ssize(metadata.nodes)) + step_duration : 0ms;
@@ -287,9 +287,9 @@ void PrimaryReconciler::propose_due_digest(const Progress& progress, MonotonicTi
                                 ? std::min(options_.digest_interval, kMixedDigestInterval)
                                 : options_.digest_interval;
   const std::size_t size =
-      estimate_digest_size(replica_.get_machine(), protocol.get_format_version());
+      replica::estimate_digest_size(replica_.get_machine(), protocol.get_format_version());
   const Duration retry_interval =
-      kDigestRetryInterval + compute_transfer_time(size, kMinDigestRate);
+      kDigestRetryInterval + replica::compute_transfer_time(size, kMinDigestRate);
   const bool is_awaited = needs_digests(progress);
   const bool is_due =
       is_awaited ? digest_op_ == Op{} || now - digest_time_ >= retry_interval
@@ -351,7 +351,7 @@ void PrimaryReconciler::reconcile_primary(const control::NodeInfo* preferred,
       return;
     }
     // After an upgrade, a shard returns up to a sixth of its groups.
-    const Duration spacing = 6 * get_time_per_replica(context_.replica_count);
+    const Duration spacing = 6 * replica::get_time_per_replica(context_.replica_count);
     constexpr int kBatchSize = 12;
     reserved_handover_time_ = context_.handovers.reserve_time(now, spacing, kBatchSize * spacing);
   }

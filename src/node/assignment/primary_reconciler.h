@@ -12,7 +12,8 @@ namespace vrlog::node {
 // and preferred primary. It exists while the replica is the primary of one view.
 class PrimaryReconciler {
  public:
-  PrimaryReconciler(const NodeOptions& options, ReplicaContext& context, HostedReplica& replica)
+  PrimaryReconciler(const NodeOptions& options, replica::ReplicaContext& context,
+                    replica::HostedReplica& replica)
       : context_(context), options_(options), replica_(replica) {}
 
   // known_leader is the group's entry in the leader table, or null.
@@ -49,9 +50,9 @@ class PrimaryReconciler {
   void reconcile_primary(const control::NodeInfo* preferred, const Progress& progress,
                          Duration delay, MonotonicTime now);
 
-  ReplicaContext& context_;
+  replica::ReplicaContext& context_;
   const NodeOptions& options_;
-  HostedReplica& replica_;
+  replica::HostedReplica& replica_;
   control::GroupReport report_;
   MonotonicTime next_size_report_time_ = MonotonicTime::min();
   std::optional<MonotonicTime> isolated_since_;
@@ -62,7 +63,7 @@ class PrimaryReconciler {
   // The last node that was passed to prepare_handover.
   NodeId prepared_node_;
   // Present from when a move could first drop a node's copy until the move ends.
-  std::optional<RemovalCheck> removal_check_;
+  std::optional<replica::RemovalCheck> removal_check_;
   bool has_rewritten_state_ = false;
 
   control::MetadataVersion builds_version_;

@@ -14,7 +14,7 @@ void report_load(Shard& shard, double load, Duration interval, bool is_node_over
   shard.get_pacer().record_load(load, interval);
   if (!is_node_overloaded || shard.get_replicas() == nullptr) return;
   shard.get_replicas()->for_each_set(
-      [](ReplicaSet& set) { set.get_segment_cache().report_processor_shortage(); });
+      [](replica::ReplicaSet& set) { set.get_segment_cache().report_processor_shortage(); });
 }
 
 }  // namespace

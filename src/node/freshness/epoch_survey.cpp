@@ -19,7 +19,8 @@ std::vector<NodeId> list_possible_members(const control::ClusterMetadata& metada
 
 }  // namespace
 
-bool EpochSurvey::poll_nodes(ReplicaCaller& caller, const control::ClusterMetadata& metadata,
+bool EpochSurvey::poll_nodes(replica::ReplicaCaller& caller,
+                             const control::ClusterMetadata& metadata,
                              const vsr::Replica& protocol) {
   const format::DurableState& state = protocol.get_durable_state();
   awaited_nodes_.clear();

@@ -17,7 +17,7 @@ class EpochSurvey {
  public:
   // Returns whether each such node has no replica of the group, or has told protocol its epoch
   // since the boot. Otherwise it sends the calls that are due.
-  bool poll_nodes(ReplicaCaller& caller, const control::ClusterMetadata& metadata,
+  bool poll_nodes(replica::ReplicaCaller& caller, const control::ClusterMetadata& metadata,
                   const vsr::Replica& protocol);
   // The nodes that the last poll_nodes had no answer from.
   const std::vector<NodeId>& get_awaited_nodes() const { return awaited_nodes_; }

@@ -49,7 +49,7 @@ ResourceMeter::Counters ResourceMeter::read_counters(Shard& shard) {
   Counters counters{.transferred_bytes = network.sent_bytes + network.received_bytes +
                                          shard.get_server().get_statistics().fetched_byte_count};
   if (shard.get_replicas() == nullptr) return counters;
-  shard.get_replicas()->for_each_set([&](ReplicaSet& set) {
+  shard.get_replicas()->for_each_set([&](replica::ReplicaSet& set) {
     std::ranges::copy(set.list_heartbeat_peers(), std::back_inserter(counters.peers));
     const LatencyHistogram& writes = set.get_context().store.get_statistics().wal_write_latency;
     counters.write_count +=
@@ -83,7 +83,7 @@ void ResourceMeter::probe_disk() {
   if (replicas == nullptr || std::exchange(is_probing_, true)) return;
   std::vector<std::string> directories;
   replicas->for_each_set(
-      [&](ReplicaSet& set) { directories.push_back(set.get_volume().get_path()); });
+      [&](replica::ReplicaSet& set) { directories.push_back(set.get_volume().get_path()); });
   probe_queue_->submit_job(
       [path = directories[probe_count_++ % directories.size()] + kProbeFileSuffix](io::Disk& disk) {
         return write_probe_file(disk, path);

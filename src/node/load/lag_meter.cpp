@@ -21,7 +21,7 @@ constexpr std::size_t kMaxGroupIdSize = 256;
 States freeze_led_coordinators(Shard& shard) {
   States states;
   if (shard.get_replicas() == nullptr) return states;
-  shard.get_replicas()->for_each_replica([&](const HostedReplica& replica) {
+  shard.get_replicas()->for_each_replica([&](const replica::HostedReplica& replica) {
     if (replica.get_group().topic != kConsumerGroupTopic || !replica.is_leading()) return;
     states.emplace(replica.get_group(), std::static_pointer_cast<const kafka::CoordinatorState>(
                                             replica.get_machine().freeze_state()));

@@ -8,7 +8,7 @@ using TopicSizes = std::map<TopicId, std::uint64_t>;
 TopicSizes measure_topic_sizes(Shard& shard) {
   TopicSizes sizes;
   if (shard.get_replicas() == nullptr) return sizes;
-  shard.get_replicas()->for_each_replica([&](const HostedReplica& replica) {
+  shard.get_replicas()->for_each_replica([&](const replica::HostedReplica& replica) {
     if (const vsr::RecordStore* records = replica.get_machine().get_record_store())
       sizes[replica.get_group().topic] += records->get_stored_size();
   });

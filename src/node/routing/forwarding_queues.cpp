@@ -15,11 +15,11 @@ constexpr std::size_t kMinLargeDataSize = std::size_t{32} << 10U;
 constexpr std::size_t kMessageOverhead = 64;
 constexpr Duration kFlushInterval = 500us;
 
-std::size_t estimate_size(const RoutedRequest& routed) {
+std::size_t estimate_size(const replica::RoutedRequest& routed) {
   return kMessageOverhead + routed.request.body.size();
 }
 
-std::size_t estimate_size(const RoutedReply& routed) {
+std::size_t estimate_size(const replica::RoutedReply& routed) {
   return kMessageOverhead + routed.reply.body.size() + routed.reply.data.size();
 }
 
@@ -39,16 +39,16 @@ bool has_equal_data(const vsr::Reply& reply, const Buffer& data) {
 
 }  // namespace
 
-void ForwardingQueues::send_requests(NodeId node, std::vector<RoutedRequest>& requests) {
-  std::deque<RoutedRequest>& queue = requests_[node];
+void ForwardingQueues::send_requests(NodeId node, std::vector<replica::RoutedRequest>& requests) {
+  std::deque<replica::RoutedRequest>& queue = requests_[node];
   std::ranges::move(requests, std::back_inserter(queue));
   flush_queue(node, queue) ? discard_requests(node) : schedule_flush();
 }
 
 void ForwardingQueues::send_replies(net::ConnectionId connection,
-                                    std::vector<RoutedReply>& replies) {
+                                    std::vector<replica::RoutedReply>& replies) {
   ReplyQueue& queue = replies_[connection];
-  for (RoutedReply& routed : replies) {
+  for (replica::RoutedReply& routed : replies) {
     partition::encode_append_result(routed.reply);
     if (routed.reply.data.size() < kMinLargeDataSize) {
       queue.small_replies.push_back(std::move(routed));
@@ -60,13 +60,13 @@ void ForwardingQueues::send_replies(net::ConnectionId connection,
   replies_.erase(connection);
 }
 
-bool ForwardingQueues::flush_queue(NodeId node, std::deque<RoutedRequest>& queue) const {
+bool ForwardingQueues::flush_queue(NodeId node, std::deque<replica::RoutedRequest>& queue) const {
   while (!queue.empty() &&
          peers_.network.get_queued_size(node, net::Lane::kRequest) < kMaxQueuedSize) {
-    ForwardedRequests forwarded{take_frame(queue)};
+    replica::ForwardedRequests forwarded{take_frame(queue)};
     // A revert can have lowered the level since the requests were queued.
     const FormatVersion version = peers_.get_request_version(node);
-    for (RoutedRequest& routed : forwarded.requests) {
+    for (replica::RoutedRequest& routed : forwarded.requests) {
       if (!has_feature(version, Feature::kRequestDeadlines)) routed.deadline_ms = 0;
       if (version < vsr::Origin::kFirstVersion) routed.request.origin.reset();
     }
@@ -80,7 +80,7 @@ bool ForwardingQueues::flush_queue(net::ConnectionId connection, ReplyQueue& que
     const std::optional<std::size_t> queued_size = peers_.network.find_queued_size(connection);
     if (!queued_size) return true;
     if (*queued_size >= (queue.small_replies.empty() ? kFrameSize : kMaxQueuedSize)) return false;
-    std::vector<RoutedReply> frame = take_frame(queue.small_replies);
+    std::vector<replica::RoutedReply> frame = take_frame(queue.small_replies);
     for (std::size_t size = *queued_size; size < kFrameSize && !queue.large_replies.empty();) {
       size += take_large_reply(queue.large_replies, frame);
     }
@@ -89,8 +89,8 @@ bool ForwardingQueues::flush_queue(net::ConnectionId connection, ReplyQueue& que
   return true;
 }
 
-std::size_t ForwardingQueues::take_large_reply(std::list<RoutedReply>& queue,
-                                               std::vector<RoutedReply>& frame) const {
+std::size_t ForwardingQueues::take_large_reply(std::list<replica::RoutedReply>& queue,
+                                               std::vector<replica::RoutedReply>& frame) const {
   const Buffer data = frame.emplace_back(std::move(queue.front())).reply.data;
   queue.pop_front();
   if (!has_feature(peers_.format_level, Feature::kSharedReplyData)) return data.size();
@@ -107,8 +107,8 @@ std::size_t ForwardingQueues::take_large_reply(std::list<RoutedReply>& queue,
 }
 
 void ForwardingQueues::send_frame(net::ConnectionId connection,
-                                  std::vector<RoutedReply> replies) const {
-  ForwardedReplies forwarded{std::move(replies)};
+                                  std::vector<replica::RoutedReply> replies) const {
+  replica::ForwardedReplies forwarded{std::move(replies)};
   if (has_feature(peers_.format_level, Feature::kRequestDeadlines))
     forwarded.send_time_ms = loop_.get_monotonic_time().time_since_epoch() / 1ms;
   peers_.send_reply(connection, forwarded);
@@ -130,7 +130,7 @@ void ForwardingQueues::schedule_flush() {
   if (!std::exchange(is_flush_scheduled_, true)) timer_->start_timer(kFlushInterval);
 }
 
-void restore_repeated_data(std::vector<RoutedReply>& replies) {
+void restore_repeated_data(std::vector<replica::RoutedReply>& replies) {
   for (std::size_t index = 1; index < replies.size(); ++index) {
     if (replies[index].repeats_data) replies[index].reply.data = replies[index - 1].reply.data;
   }

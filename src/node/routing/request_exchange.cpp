@@ -6,8 +6,8 @@
 namespace vrlog::node {
 namespace {
 
-using Requests = std::vector<RoutedRequest>;
-using Replies = std::vector<RoutedReply>;
+using Requests = std::vector<replica::RoutedRequest>;
+using Replies = std::vector<replica::RoutedReply>;
 
 }  // namespace
 
@@ -27,23 +27,25 @@ void RequestExchange::connect_shards(const std::vector<RequestExchange*>& exchan
     const auto execute = [this, target](Requests& requests) {
       target->execute_requests(requests, target->get_local_outbox(*this));
     };
-    shard_requests_.emplace_back(new Outbox<RoutedRequest>(
+    shard_requests_.emplace_back(new replica::Outbox<replica::RoutedRequest>(
         loop_, [=, this](Requests& requests) { pass_messages(*target, requests, execute); }));
   }
 }
 
-const OutboxPointer<RoutedReply>& RequestExchange::get_local_outbox(RequestExchange& requester) {
-  OutboxPointer<RoutedReply>& outbox = local_replies_[&requester];
+const replica::OutboxPointer<replica::RoutedReply>& RequestExchange::get_local_outbox(
+    RequestExchange& requester) {
+  replica::OutboxPointer<replica::RoutedReply>& outbox = local_replies_[&requester];
   if (outbox) return outbox;
   const auto complete = [&requester](Replies& replies) {
     requester.handler_.handle_replies(replies);
   };
-  return outbox = new Outbox<RoutedReply>(loop_, [this, &requester, complete](Replies& replies) {
-           pass_messages(requester, replies, complete);
-         });
+  return outbox = new replica::Outbox<replica::RoutedReply>(
+             loop_, [this, &requester, complete](Replies& replies) {
+               pass_messages(requester, replies, complete);
+             });
 }
 
-void RequestExchange::send_request(NodeId node, RoutedRequest&& request) {
+void RequestExchange::send_request(NodeId node, replica::RoutedRequest&& request) {
   if (node == node_id_) {
     const std::size_t index = storage::get_shard_index(request.group, exchanges_.size());
     shard_requests_[index]->add_message(std::move(request));
@@ -56,9 +58,9 @@ void RequestExchange::send_request(NodeId node, RoutedRequest&& request) {
     if (offset == clock_offsets_ms_.end()) origin->connect_time_ms.reset();
     if (origin->connect_time_ms) *origin->connect_time_ms += offset->second;
   }
-  OutboxPointer<RoutedRequest>& outbox = node_requests_[node];
+  replica::OutboxPointer<replica::RoutedRequest>& outbox = node_requests_[node];
   if (!outbox) {
-    outbox = new Outbox<RoutedRequest>(
+    outbox = new replica::Outbox<replica::RoutedRequest>(
         loop_, [this, node](Requests& requests) { forwarding_.send_requests(node, requests); });
   }
   outbox->add_message(std::move(request));
@@ -76,7 +78,7 @@ std::int64_t RequestExchange::get_deadline_ms(NodeId node, Duration timeout) con
   return offset == clock_offsets_ms_.end() ? 0 : get_time_ms() + offset->second + (timeout / 1ms);
 }
 
-void RequestExchange::handle_forwarded_replies(NodeId sender, ForwardedReplies forwarded) {
+void RequestExchange::handle_forwarded_replies(NodeId sender, replica::ForwardedReplies forwarded) {
   if (forwarded.send_time_ms) {
     clock_offsets_ms_[sender] = *forwarded.send_time_ms - get_time_ms();
   } else {
@@ -87,10 +89,10 @@ void RequestExchange::handle_forwarded_replies(NodeId sender, ForwardedReplies f
 }
 
 void RequestExchange::handle_forwarded_requests(net::ConnectionId connection,
-                                                ForwardedRequests forwarded) {
+                                                replica::ForwardedRequests forwarded) {
   std::vector<Requests> requests_by_shard(exchanges_.size());
   const std::int64_t now_ms = get_time_ms();
-  for (RoutedRequest& request : forwarded.requests) {
+  for (replica::RoutedRequest& request : forwarded.requests) {
     request.has_expired = request.deadline_ms != 0 && request.deadline_ms < now_ms;
     const std::size_t index = storage::get_shard_index(request.group, exchanges_.size());
     requests_by_shard[index].push_back(std::move(request));
@@ -104,18 +106,18 @@ void RequestExchange::handle_forwarded_requests(net::ConnectionId connection,
   }
 }
 
-OutboxPointer<RoutedReply> RequestExchange::make_connection_outbox(RequestExchange& receiver,
-                                                                   net::ConnectionId connection) {
+replica::OutboxPointer<replica::RoutedReply> RequestExchange::make_connection_outbox(
+    RequestExchange& receiver, net::ConnectionId connection) {
   const auto send = [&receiver, connection](Replies& replies) {
     receiver.forwarding_.send_replies(connection, replies);
   };
-  return new Outbox<RoutedReply>(
+  return new replica::Outbox<replica::RoutedReply>(
       loop_, [this, &receiver, send](Replies& replies) { pass_messages(receiver, replies, send); });
 }
 
-void RequestExchange::execute_requests(Requests& requests,
-                                       const OutboxPointer<RoutedReply>& reply_outbox) {
-  for (RoutedRequest& request : requests) {
+void RequestExchange::execute_requests(
+    Requests& requests, const replica::OutboxPointer<replica::RoutedReply>& reply_outbox) {
+  for (replica::RoutedRequest& request : requests) {
     handler_.execute_request(request, {.outbox = reply_outbox, .id = request.id});
   }
 }

@@ -13,9 +13,10 @@ class RequestHandler {
   virtual ~RequestHandler() = default;
 
   // Called on the shard of request.group.
-  virtual void execute_request(RoutedRequest& request, ReplyAddress reply_address) = 0;
+  virtual void execute_request(replica::RoutedRequest& request,
+                               replica::ReplyAddress reply_address) = 0;
   // Called on the shard that sent the requests.
-  virtual void handle_replies(std::vector<RoutedReply>& replies) = 0;
+  virtual void handle_replies(std::vector<replica::RoutedReply>& replies) = 0;
 };
 
 // Carries one shard's requests to a named node, in order and in batches, and their replies back.
@@ -28,26 +29,27 @@ class RequestExchange {
   // exchanges has one element for each shard that hosts replicas.
   void connect_shards(const std::vector<RequestExchange*>& exchanges);
 
-  void send_request(NodeId node, RoutedRequest&& request);
+  void send_request(NodeId node, replica::RoutedRequest&& request);
   // Returns RoutedRequest::deadline_ms for a request that must reach node within timeout.
   std::int64_t get_deadline_ms(NodeId node, Duration timeout) const;
 
   // From now on, requests to this node go through the network, to the successor process.
   void forward_local_requests() { node_id_ = {}; }
 
-  void handle_forwarded_requests(net::ConnectionId connection, ForwardedRequests forwarded);
-  void handle_forwarded_replies(NodeId sender, ForwardedReplies forwarded);
+  void handle_forwarded_requests(net::ConnectionId connection,
+                                 replica::ForwardedRequests forwarded);
+  void handle_forwarded_replies(NodeId sender, replica::ForwardedReplies forwarded);
   // The request lane to node has failed, so the requests that wait for it are lost.
   void handle_disconnection(NodeId node);
 
  private:
   std::int64_t get_time_ms() const { return loop_.get_monotonic_time().time_since_epoch() / 1ms; }
-  void execute_requests(std::vector<RoutedRequest>& requests,
-                        const OutboxPointer<RoutedReply>& reply_outbox);
-  const OutboxPointer<RoutedReply>& get_local_outbox(RequestExchange& requester);
+  void execute_requests(std::vector<replica::RoutedRequest>& requests,
+                        const replica::OutboxPointer<replica::RoutedReply>& reply_outbox);
+  const replica::OutboxPointer<replica::RoutedReply>& get_local_outbox(RequestExchange& requester);
   // Returns an outbox on this shard for replies that receiver sends on its connection.
-  OutboxPointer<RoutedReply> make_connection_outbox(RequestExchange& receiver,
-                                                    net::ConnectionId connection);
+  replica::OutboxPointer<replica::RoutedReply> make_connection_outbox(RequestExchange& receiver,
+                                                                      net::ConnectionId connection);
   // Runs action(messages) on the shard of target: at once if that is this shard.
   template <typename Message, typename Action>
   void pass_messages(RequestExchange& target, std::vector<Message>& messages, Action action);
@@ -59,10 +61,10 @@ class RequestExchange {
   ForwardingQueues forwarding_{loop_, peers_};
   // Indexed by shard.
   std::vector<RequestExchange*> exchanges_;
-  std::vector<OutboxPointer<RoutedRequest>> shard_requests_;
+  std::vector<replica::OutboxPointer<replica::RoutedRequest>> shard_requests_;
   // By the shard or frontend that sent the requests.
-  std::map<const RequestExchange*, OutboxPointer<RoutedReply>> local_replies_;
-  std::map<NodeId, OutboxPointer<RoutedRequest>> node_requests_;
+  std::map<const RequestExchange*, replica::OutboxPointer<replica::RoutedReply>> local_replies_;
+  std::map<NodeId, replica::OutboxPointer<replica::RoutedRequest>> node_requests_;
   // By how much each node's monotonic clock was ahead when its last reply arrived.
   std::map<NodeId, std::int64_t> clock_offsets_ms_;
 };

@@ -36,8 +36,8 @@ void Router::forget_primary(NodeId node) {
   for (auto& [id, route] : routes_) route.forget_primary(node);
 }
 
-void Router::handle_replies(std::vector<RoutedReply>& replies) {
-  for (RoutedReply& reply : replies) {
+void Router::handle_replies(std::vector<replica::RoutedReply>& replies) {
+  for (replica::RoutedReply& reply : replies) {
     const auto route = routes_.find(reply.id >> Route::kLocalIdBits);
     if (route != routes_.end()) {
       route->second.handle_reply(reply);

@@ -27,7 +27,7 @@ class Router final : public vsr::RequestRouter {
   // A client has come from another event loop, whose routes may have known earlier primaries.
   void record_moved_client() { context_.has_moved_clients = true; }
   void forget_primary(NodeId node);
-  void handle_replies(std::vector<RoutedReply>& replies);
+  void handle_replies(std::vector<replica::RoutedReply>& replies);
   void handle_primary_hint(GroupId group, NodeId node);
   void handle_disconnection(const net::Disconnection& disconnection);
 

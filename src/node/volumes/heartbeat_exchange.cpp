@@ -11,21 +11,22 @@ HeartbeatExchange::HeartbeatExchange(std::uint32_t shard_index, const ShardRepli
       peers_(peers),
       boot_position_(replicas.get_wal_position()) {}
 
-void HeartbeatExchange::send_heartbeats(ReplicaSet::HeartbeatsByNode heartbeats_by_node,
+void HeartbeatExchange::send_heartbeats(replica::ReplicaSet::HeartbeatsByNode heartbeats_by_node,
                                         std::uint32_t shard_count) {
   for (auto& [node, heartbeats] : heartbeats_by_node) {
     for (vsr::Heartbeat& heartbeat : heartbeats) heartbeat.clear_newer_fields(peers_.format_level);
     peers_.send_message(node, net::Lane::kReplication,
-                        HeartbeatBundle{.shard_index = shard_index_,
-                                        .shard_count = shard_count,
-                                        .boot_wal_position = boot_position_,
-                                        .wal_position = replicas_.get_wal_position(),
-                                        .heartbeats = std::move(heartbeats)});
+                        replica::HeartbeatBundle{.shard_index = shard_index_,
+                                                 .shard_count = shard_count,
+                                                 .boot_wal_position = boot_position_,
+                                                 .wal_position = replicas_.get_wal_position(),
+                                                 .heartbeats = std::move(heartbeats)});
   }
 }
 
 bool HeartbeatExchange::check_wal_position(const net::PeerIdentity& sender,
-                                           const HeartbeatBundle& bundle, bool is_disk_replaced) {
+                                           const replica::HeartbeatBundle& bundle,
+                                           bool is_disk_replaced) {
   WitnessedPosition& witnessed = positions_[{sender.node_id, bundle.shard_index}];
   // The bundles of one process arrive in order. Their position decreases only if its machine has
   // resumed from a snapshot that includes memory.
@@ -34,9 +35,9 @@ bool HeartbeatExchange::check_wal_position(const net::PeerIdentity& sender,
   if (is_disk_replaced || (witnessed.disk_id == sender.disk_id && position < witnessed.position)) {
     hit_probe<"node.rollback_witnessed">();
     peers_.send_message(sender.node_id, net::Lane::kReplication,
-                        RollbackNotice{.process_id = sender.process_id,
-                                       .shard_index = bundle.shard_index,
-                                       .witnessed_position = witnessed.position});
+                        replica::RollbackNotice{.process_id = sender.process_id,
+                                                .shard_index = bundle.shard_index,
+                                                .witnessed_position = witnessed.position});
     return false;
   }
   witnessed = {sender.disk_id, sender.process_id, bundle.wal_position};

@@ -15,11 +15,12 @@ class HeartbeatExchange {
 
   // The boot has raised the position from this one.
   void set_boot_position(storage::WalPosition position) { boot_position_ = position; }
-  void send_heartbeats(ReplicaSet::HeartbeatsByNode heartbeats_by_node, std::uint32_t shard_count);
+  void send_heartbeats(replica::ReplicaSet::HeartbeatsByNode heartbeats_by_node,
+                       std::uint32_t shard_count);
 
   // Returns false, and tells the sender, if its disk has lost writes that it reported earlier, or
   // if another disk has replaced it.
-  bool check_wal_position(const net::PeerIdentity& sender, const HeartbeatBundle& bundle,
+  bool check_wal_position(const net::PeerIdentity& sender, const replica::HeartbeatBundle& bundle,
                           bool is_disk_replaced);
 
  private:

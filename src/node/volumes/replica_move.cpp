@@ -37,7 +37,8 @@ std::optional<std::vector<format::Entry>> collect_entries(const vsr::Replica& pr
 
 }  // namespace
 
-bool ReplicaMove::can_move(const HostedReplica& replica, const storage::ShardStore& store) {
+bool ReplicaMove::can_move(const replica::HostedReplica& replica,
+                           const storage::ShardStore& store) {
   const vsr::Replica& protocol = replica.get_protocol();
   const vsr::RecordStore* records = replica.get_machine().get_record_store();
   // Without space for a state transfer, a replica that is behind never completes a view change.
@@ -63,11 +64,11 @@ bool ReplicaMove::can_move(const HostedReplica& replica, const storage::ShardSto
          (is_blocked || status.log_view == status.view) && state.log_view == status.log_view;
 }
 
-ReplicaMove::ReplicaMove(GroupId group, ReplicaSet& source, ReplicaSet& target)
+ReplicaMove::ReplicaMove(GroupId group, replica::ReplicaSet& source, replica::ReplicaSet& target)
     : group_(group), source_(&source), target_(&target) {
   log_info("event=replica_move_started group={} source={:?} target={:?}", group,
            source.get_volume().get_path(), target.get_volume().get_path());
-  ReplicaContext& context = target.get_context();
+  replica::ReplicaContext& context = target.get_context();
   copier_ = std::make_unique<SegmentCopier>(
       group, source.get_context(), context, [this, &loop = context.loop](const Error& error) {
         loop.defer_task(guard_step([this, error] { cancel_move(error.message); }));
@@ -94,7 +95,7 @@ Task ReplicaMove::guard_step(Task step) { return lifetime_->guard_callback(std::
 
 void ReplicaMove::check_source() {
   if (step_ >= Step::kClosingSource) return;
-  const HostedReplica* replica = source_->find_replica(group_);
+  const replica::HostedReplica* replica = source_->find_replica(group_);
   if (replica == nullptr) return cancel_move("the replica was closed");
   // The target's record would delay a revert.
   if (replica->get_protocol().get_format_version() != format_version_)
@@ -106,14 +107,14 @@ void ReplicaMove::handle_tick() {
   if (step_ != Step::kAwaitingCheckpoint && step_ != Step::kReadingCheckpoint) return;
   if (source_->get_context().loop.get_monotonic_time() > preparation_deadline_)
     return cancel_move("the replica is not ready to be closed");
-  HostedReplica& replica = *source_->find_replica(group_);
+  replica::HostedReplica& replica = *source_->find_replica(group_);
   if (step_ == Step::kReadingCheckpoint || !prepare_source(replica)) return;
   const format::CheckpointId& id = replica.get_protocol().get_durable_state().checkpoint;
   if (id != boot_.durable.checkpoint) return read_checkpoint(id);
   close_source(replica);
 }
 
-bool ReplicaMove::prepare_source(HostedReplica& replica) {
+bool ReplicaMove::prepare_source(replica::HostedReplica& replica) {
   if (!can_move(replica, source_->get_context().store) || replica.get_checkpointer().is_busy())
     return false;
   const vsr::Replica& protocol = replica.get_protocol();
@@ -162,7 +163,7 @@ void ReplicaMove::read_checkpoint(const format::CheckpointId& id) {
       }));
 }
 
-void ReplicaMove::close_source(const HostedReplica& replica) {
+void ReplicaMove::close_source(const replica::HostedReplica& replica) {
   step_ = Step::kClosingSource;
   const vsr::Replica& protocol = replica.get_protocol();
   boot_ = {.durable = protocol.get_durable_state(),
@@ -230,9 +231,9 @@ void ReplicaMove::start_target() {
   target_->reopen_replica(std::move(boot_), checkpoint_);
 }
 
-void ReplicaMove::handle_volume_failure(const ReplicaSet& set) {
+void ReplicaMove::handle_volume_failure(const replica::ReplicaSet& set) {
   if (is_finished() || (&set != source_ && &set != target_)) return;
-  ReplicaSet& failed_set = *std::exchange(&set == source_ ? source_ : target_, nullptr);
+  replica::ReplicaSet& failed_set = *std::exchange(&set == source_ ? source_ : target_, nullptr);
   if (step_ == Step::kMarkingSource && target_ != nullptr)
     return suspend_move(failed_set, *target_);
   if (step_ == Step::kActivatingTarget && source_ != nullptr)
@@ -244,7 +245,8 @@ void ReplicaMove::handle_volume_failure(const ReplicaSet& set) {
   cancel_move("a disk has failed");
 }
 
-void ReplicaMove::suspend_move(ReplicaSet& failed_set, ReplicaSet& remaining_set) {
+void ReplicaMove::suspend_move(replica::ReplicaSet& failed_set,
+                               replica::ReplicaSet& remaining_set) {
   log_warning("event=replica_move_suspended group={} awaited_disk={:?}", group_,
               failed_set.get_volume().get_path());
   step_ = Step::kFinished;

@@ -14,9 +14,9 @@ namespace vrlog::node {
 class ReplicaMove {
  public:
   // Whether the replica's durable state and its log in memory are all that it has promised.
-  static bool can_move(const HostedReplica& replica, const storage::ShardStore& store);
+  static bool can_move(const replica::HostedReplica& replica, const storage::ShardStore& store);
 
-  ReplicaMove(GroupId group, ReplicaSet& source, ReplicaSet& target);
+  ReplicaMove(GroupId group, replica::ReplicaSet& source, replica::ReplicaSet& target);
 
   GroupId get_group() const { return group_; }
   bool is_finished() const { return step_ == Step::kFinished; }
@@ -24,7 +24,7 @@ class ReplicaMove {
   // Gives up the move if the replica no longer runs. Call it before creating one for the group.
   void check_source();
   // Precedes ReplicaSet::abandon_replicas of any set.
-  void handle_volume_failure(const ReplicaSet& set);
+  void handle_volume_failure(const replica::ReplicaSet& set);
 
  private:
   enum class Step : std::uint8_t {
@@ -44,9 +44,9 @@ class ReplicaMove {
 
   Task guard_step(Task step);
   // Returns whether the source can be closed now. Otherwise it works toward that.
-  bool prepare_source(HostedReplica& replica);
+  bool prepare_source(replica::HostedReplica& replica);
   void read_checkpoint(const format::CheckpointId& id);
-  void close_source(const HostedReplica& replica);
+  void close_source(const replica::HostedReplica& replica);
   void write_target();
   void mark_source();
   void activate_target();
@@ -54,12 +54,12 @@ class ReplicaMove {
   void start_target();
   void cancel_move(std::string_view reason);
   // The failed volume has the write that decides which copy is the member, so neither may run.
-  void suspend_move(ReplicaSet& failed_set, ReplicaSet& remaining_set);
+  void suspend_move(replica::ReplicaSet& failed_set, replica::ReplicaSet& remaining_set);
 
   GroupId group_;
   // Null once the volume has failed.
-  ReplicaSet* source_;
-  ReplicaSet* target_;
+  replica::ReplicaSet* source_;
+  replica::ReplicaSet* target_;
   Step step_ = Step::kCopying;
   FormatVersion format_version_;
   storage::MoveMarker marker_;

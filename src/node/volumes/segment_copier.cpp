@@ -15,7 +15,7 @@ std::string get_incoming_path(const std::string& replica_path) {
 
 }  // namespace
 
-void SegmentCopier::run_job(ReplicaContext& context, auto work, auto on_done) {
+void SegmentCopier::run_job(replica::ReplicaContext& context, auto work, auto on_done) {
   // The store would retry a job that lacks space, and fail the volume after any other error.
   const auto result =
       std::make_shared<std::invoke_result_t<decltype(work), io::Disk&, const std::string&>>();
@@ -82,7 +82,7 @@ void SegmentCopier::continue_pass() {
       lifetime_.guard_callback(std::bind_front(&SegmentCopier::read_chunk, this)), INT64_MAX);
 }
 
-void SegmentCopier::read_chunk(TransferLimiter::Permit permit) {
+void SegmentCopier::read_chunk(replica::TransferLimiter::Permit permit) {
   const std::string& name = pending_names_.front();
   const std::uint64_t size =
       std::min(source_.options.transfer_chunk_size, listed_files_.at(name).size - position_);
@@ -103,7 +103,7 @@ void SegmentCopier::read_chunk(TransferLimiter::Permit permit) {
 }
 
 // An empty chunk ends a file that has shrunk or disappeared, and so has another stamp.
-void SegmentCopier::write_chunk(Buffer chunk, TransferLimiter::Permit permit) {
+void SegmentCopier::write_chunk(Buffer chunk, replica::TransferLimiter::Permit permit) {
   const std::string& name = pending_names_.front();
   const FileStamp stamp = listed_files_.at(name);
   const std::uint64_t position = position_;

@@ -11,7 +11,7 @@ namespace vrlog::node {
 // store's threads touch only its own disk. After an error, the copier can only be destroyed.
 class SegmentCopier {
  public:
-  SegmentCopier(GroupId group, ReplicaContext& source, ReplicaContext& target,
+  SegmentCopier(GroupId group, replica::ReplicaContext& source, replica::ReplicaContext& target,
                 Function<void(const Error&)> on_error)
       : group_(group), source_(source), target_(target), on_error_(std::move(on_error)) {}
 
@@ -32,17 +32,17 @@ class SegmentCopier {
   using FileStamps = std::map<std::string, FileStamp>;
 
   // Runs work(disk, the replica's directory) in the store, and then on_done(its value).
-  void run_job(ReplicaContext& context, auto work, auto on_done);
+  void run_job(replica::ReplicaContext& context, auto work, auto on_done);
   static Result<FileStamps> list_files(io::Disk& disk, const std::string& replica_path);
   void start_files(FileStamps files);
   void continue_pass();
-  void read_chunk(TransferLimiter::Permit permit);
-  void write_chunk(Buffer chunk, TransferLimiter::Permit permit);
+  void read_chunk(replica::TransferLimiter::Permit permit);
+  void write_chunk(Buffer chunk, replica::TransferLimiter::Permit permit);
   void install_files();
 
   GroupId group_;
-  ReplicaContext& source_;
-  ReplicaContext& target_;
+  replica::ReplicaContext& source_;
+  replica::ReplicaContext& target_;
   Function<void(const Error&)> on_error_;
   Task on_done_;
   bool is_last_pass_ = false;

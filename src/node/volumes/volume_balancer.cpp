@@ -11,7 +11,8 @@ double get_available_fraction(const io::DiskSpace& space) {
 }
 
 // Returns how many bytes can move before the source has a larger available share than the target.
-std::uint64_t compute_movable_size(const ReplicaContext& source, const ReplicaContext& target) {
+std::uint64_t compute_movable_size(const replica::ReplicaContext& source,
+                                   const replica::ReplicaContext& target) {
   const io::DiskSpace& from = source.store.get_disk_space();
   const io::DiskSpace& to = target.store.get_disk_space();
   const std::uint64_t kept_size = 4 * target.options.storage.min_available_bytes;
@@ -40,15 +41,16 @@ Result<std::uint64_t> measure_files(io::Disk& disk, const std::string& directory
 VolumeBalancer::VolumeBalancer() = default;
 VolumeBalancer::~VolumeBalancer() = default;
 
-void VolumeBalancer::handle_tick(const std::vector<ReplicaSet*>& sets, MonotonicTime now) {
+void VolumeBalancer::handle_tick(const std::vector<replica::ReplicaSet*>& sets, MonotonicTime now) {
   if (move_) {
     move_->handle_tick();
     if (!move_->is_finished()) return;
     move_.reset();
-    target_volume_->update_status([](VolumeStatus& status) { status.is_move_target = false; });
+    target_volume_->update_status(
+        [](replica::VolumeStatus& status) { status.is_move_target = false; });
   } else if (now >= next_search_time_) {
-    for (ReplicaSet* source : sets) {
-      const auto get_movable_size = [source](ReplicaSet* target) {
+    for (replica::ReplicaSet* source : sets) {
+      const auto get_movable_size = [source](replica::ReplicaSet* target) {
         return compute_movable_size(source->get_context(), target->get_context());
       };
       if (!move_) start_move(*source, **std::ranges::max_element(sets, {}, get_movable_size));
@@ -60,11 +62,11 @@ void VolumeBalancer::handle_tick(const std::vector<ReplicaSet*>& sets, Monotonic
   next_search_time_ = now + 1500ms;
 }
 
-void VolumeBalancer::start_move(ReplicaSet& source, ReplicaSet& target) {
+void VolumeBalancer::start_move(replica::ReplicaSet& source, replica::ReplicaSet& target) {
   const std::uint64_t max_size = compute_movable_size(source.get_context(), target.get_context());
   if (max_size == 0 || source.is_closing()) return;
   std::pair<std::uint64_t, GroupId> largest;
-  source.for_each_replica([&](const HostedReplica& replica) {
+  source.for_each_replica([&](const replica::HostedReplica& replica) {
     const vsr::RecordStore* records = replica.get_machine().get_record_store();
     std::uint64_t size = records != nullptr ? records->get_stored_size() : 0;
     // Compression can make the files much smaller than their records.
@@ -78,14 +80,15 @@ void VolumeBalancer::start_move(ReplicaSet& source, ReplicaSet& target) {
   if (largest.first == 0) return;
   // The moves of several shards together could fill the target.
   bool is_taken = false;
-  target.get_volume().update_status(
-      [&](VolumeStatus& status) { is_taken = std::exchange(status.is_move_target, true); });
+  target.get_volume().update_status([&](replica::VolumeStatus& status) {
+    is_taken = std::exchange(status.is_move_target, true);
+  });
   if (is_taken) return;
   target_volume_ = &target.get_volume();
   move_ = std::make_unique<ReplicaMove>(largest.second, source, target);
 }
 
-std::uint64_t VolumeBalancer::poll_file_size(ReplicaSet& set, GroupId group) {
+std::uint64_t VolumeBalancer::poll_file_size(replica::ReplicaSet& set, GroupId group) {
   const auto size = std::make_shared<std::uint64_t>();
   set.get_context().store.submit_replica_work(
       group,
@@ -102,7 +105,7 @@ void VolumeBalancer::check_source() {
   if (move_) move_->check_source();
 }
 
-void VolumeBalancer::handle_volume_failure(const ReplicaSet& set) {
+void VolumeBalancer::handle_volume_failure(const replica::ReplicaSet& set) {
   if (move_) move_->handle_volume_failure(set);
 }
 

@@ -14,21 +14,21 @@ class VolumeBalancer {
   ~VolumeBalancer();
 
   // sets has the shard's set of each working volume.
-  void handle_tick(const std::vector<ReplicaSet*>& sets, MonotonicTime now);
+  void handle_tick(const std::vector<replica::ReplicaSet*>& sets, MonotonicTime now);
   // Precedes the creation of any replica.
   void check_source();
   // Precedes ReplicaSet::abandon_replicas.
-  void handle_volume_failure(const ReplicaSet& set);
+  void handle_volume_failure(const replica::ReplicaSet& set);
   bool is_moving_replica() const { return move_ != nullptr; }
 
  private:
-  void start_move(ReplicaSet& source, ReplicaSet& target);
+  void start_move(replica::ReplicaSet& source, replica::ReplicaSet& target);
   // Returns the size of the group's segment files at the last call, and measures it again.
-  std::uint64_t poll_file_size(ReplicaSet& set, GroupId group);
+  std::uint64_t poll_file_size(replica::ReplicaSet& set, GroupId group);
 
   std::unique_ptr<ReplicaMove> move_;
   // That of move_.
-  Volume* target_volume_ = nullptr;
+  replica::Volume* target_volume_ = nullptr;
   // The results that poll_file_size has not returned yet.
   std::shared_ptr<std::map<GroupId, std::uint64_t>> file_sizes_ =
       std::make_shared<std::map<GroupId, std::uint64_t>>();

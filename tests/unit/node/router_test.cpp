@@ -8,6 +8,7 @@
 
 #include "environment/world.h"
 #include "format/features.h"
+#include "node/assignment/group_types.h"
 #include "partition/requests.h"
 #include "replica/host/admission_queue.h"
 
@@ -25,7 +26,7 @@ io::Address make_address(NodeId node) { return {fmt::format("node-{}", node), 90
 // The production router and admission queue on a real peer network. The test acts as the primary.
 struct RoutingNode final : net::PeerHost, RequestHandler {
   RoutingNode(environment::World& world, NodeId id)
-      : options{.node_id = id},
+      : options{{.node_id = id}},
         process(world.add_machine(make_address(id).host).start_process()),
         network(net::PeerNetwork::create_network(
             {.cluster_id = ClusterId{1}, .node_id = id, .process_id = net::ProcessId{id.value}}, {},
@@ -34,7 +35,7 @@ struct RoutingNode final : net::PeerHost, RequestHandler {
         exchange(id, process.get_loop(), peers, *this),
         router({options, process.get_loop(), exchange,
                 [](GroupId) { return std::vector{NodeId{1}, NodeId{2}, NodeId{3}}; }}),
-        admission(id) {
+        admission(id, group_type) {
     exchange.connect_shards({&exchange});
     CHECK(network->start_listening(make_address(id)));
   }
@@ -65,6 +66,7 @@ struct RoutingNode final : net::PeerHost, RequestHandler {
   }
 
   NodeOptions options;
+  PartitionGroupType group_type{options};
   environment::Process& process;
   std::unique_ptr<net::PeerNetwork> network;
   net::PeerSender peers;

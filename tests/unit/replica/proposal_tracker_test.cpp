@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-namespace vrlog::node {
+namespace vrlog::replica {
 namespace {
 
 using testing::ElementsAre;
@@ -53,4 +53,4 @@ TEST_F(ProposalTrackerTest, ReportsUnknownWhenTheLogIsSkipped) {
 }
 
 }  // namespace
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -4,7 +4,7 @@
 
 #include "environment/world.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 namespace {
 
 struct AdmissionPacing : testing::Test {
@@ -61,4 +61,4 @@ TEST_F(AdmissionPacing, LargeRequestEndsTheWaitOfItsGroup) {
 }
 
 }  // namespace
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -4,7 +4,7 @@
 
 #include "environment/world.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 namespace {
 
 TEST(TransferLimiter, SpacesTheGrantsAfterConcurrentChunks) {
@@ -56,4 +56,4 @@ TEST(TransferLimiter, ThousandsOfTransfersGetMorePermitsAtTheSameRate) {
 }
 
 }  // namespace
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace vrlog::node {
+namespace vrlog::replica {
 namespace {
 
 // A capital letter starts a view in the boot of that name, '|' starts one as release 1.2.4 does,
@@ -51,4 +51,4 @@ TEST(Lineage, ProvesNothingWithoutAUniqueCommonViewStart) {
 }
 
 }  // namespace
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -6,7 +6,7 @@
 #include "replica/schedule/group_timers.h"
 #include "replica/schedule/pacer.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 namespace {
 
 using testing::ElementsAre;
@@ -106,4 +106,4 @@ TEST(GroupTimersTest, RunsMoreThanOneBatchInTheOrderOfDeadlines) {
 }
 
 }  // namespace
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -1,0 +1,1 @@
+vrlog_add_unit_test(replica vrlog_replica vrlog_environment)
