@@ -1,5 +1,7 @@
 #include "fault_cluster.h"
 
+#include <random>
+
 #include "partition/record_batch.h"
 
 namespace vrlog::control {
@@ -147,6 +149,17 @@ Values FaultCluster::read_values(int node, const std::string& topic) {
   }
 }
 
+int FaultCluster::find_coordinator() {
+  return try_request(1, protocol::FindCoordinatorRequest{.key = "group"}).value().node_id;
+}
+
+std::int64_t FaultCluster::fetch_committed_offset(int node) {
+  const protocol::OffsetFetchRequest request{
+      .group_id = "group", .topics = protocol::TopicList<std::int32_t>{{"events", {0}}}};
+  // Version 1 has each error in the partition.
+  return retry_request(node, request, 1).offset;
+}
+
 protocol::ProduceRequest make_append(const std::string& value, const std::string& topic,
                                      int partition) {
   const partition::Record record{.value = value};
@@ -158,8 +171,23 @@ protocol::FetchRequest make_fetch(std::int64_t offset, const std::string& topic,
       .topics = {{.name = topic, .partitions = {{.index = partition, .fetch_offset = offset}}}}};
 }
 
+protocol::DeleteRecordsRequest make_deletion(std::int64_t end_offset) {
+  return {.topics = {{"events", {{.offset = end_offset}}}}, .timeout_ms = 30'000};
+}
+
+protocol::OffsetCommitRequest make_commit(std::int64_t offset, const std::string& group_id) {
+  return {.group_id = group_id, .topics = {{"events", {{.offset = offset}}}}};
+}
+
 protocol::MetadataRequest make_metadata_request(const std::string& topic) {
   return {.topics = std::vector<protocol::MetadataRequestTopic>{{.name = topic}}};
+}
+
+std::string make_filler(std::size_t size, std::uint32_t seed) {
+  std::mt19937 generator(seed);
+  std::string filler(size, 0);
+  std::ranges::generate(filler, [&] { return static_cast<char>(generator()); });
+  return filler;
 }
 
 Values decode_values(Bytes batches) {

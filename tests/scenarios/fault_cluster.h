@@ -99,6 +99,9 @@ class FaultCluster : public NodeCluster {
                             const std::string& topic = "events");
   // Returns the retained values of partition 0.
   Values read_values(int node, const std::string& topic = "events");
+  // These two are for the consumer group "group".
+  int find_coordinator();
+  std::int64_t fetch_committed_offset(int node);
 
  private:
   void restart_restored_nodes();
@@ -114,7 +117,12 @@ protocol::ProduceRequest make_append(const std::string& value, const std::string
                                      int partition = 0);
 protocol::FetchRequest make_fetch(std::int64_t offset, const std::string& topic = "events",
                                   int partition = 0);
+protocol::DeleteRecordsRequest make_deletion(std::int64_t end_offset);
+protocol::OffsetCommitRequest make_commit(std::int64_t offset,
+                                          const std::string& group_id = "group");
 protocol::MetadataRequest make_metadata_request(const std::string& topic = "events");
+// Returns bytes that do not compress.
+std::string make_filler(std::size_t size, std::uint32_t seed = 1);
 Values decode_values(Bytes batches);
 
 }  // namespace vrlog::control

@@ -65,7 +65,7 @@ TEST(FullDisks, PartitionsWithUncommittedEntriesServeReadsAfterRestart) {
     connections
         .emplace_back(cluster.world, cluster.get_client_loop(),
                       cluster.get_node(assignments[index].front()).options.kafka_advertised_address)
-        .send_request(make_append(std::string(90'000, 'x'), "bulk", index));
+        .send_request(make_append(make_filler(90'000), "bulk", index));
   }
   const auto has_uncommitted_entries = [&](int node) {
     return std::ranges::count_if(cluster.call_admin(node, "node.status").at("replicas"),

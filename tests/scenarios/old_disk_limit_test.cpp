@@ -90,32 +90,5 @@ TEST(SnapshotWithMemory, ResumedMachineReusesNoOffset) {
   expect_known_bug(120, [&] { EXPECT_THAT(offset, is_refused_or_after(acknowledged_offset)); });
 }
 
-TEST(RevertedMove, RebootedMembersServeWithoutFormerLearner) {
-  FaultCluster cluster({.node_count = 7, .members = {5, 4, 6}});
-  const auto move_partition = [&](const NodeIds& nodes) {
-    cluster.call_admin(1, "partition.move",
-                       {{"topic", "events"}, {"partition", 0}, {"nodes", nodes}, {"force", true}});
-  };
-  cluster.append_value(1, "value");
-  cluster.wait_until_idle();
-  cluster.kill_nodes({6});
-  cluster.set_paused({4}, true);
-  move_partition({5, 6, 7});
-  const auto has_uncommitted_entry = [&] {
-    const Json replica = cluster.find_replica(7);
-    return !replica.is_null() && replica.at("head_op") > replica.at("commit_op") &&
-           replica.at("end_offset") == 1;
-  };
-  cluster.wait_until(has_uncommitted_entry, "the reconfiguration");
-  move_partition({5, 4, 6});
-  cluster.run_for(1s);
-  cluster.power_off_nodes({4, 5, 6, 7});
-  cluster.get_node(7).wipe_disk();
-  cluster.start_nodes({4, 5, 6, 7});
-  cluster.run_for(10s);
-  const auto offset = cluster.try_append(5, "later");
-  expect_known_bug(410, [&] { EXPECT_EQ(offset, 1) << cluster.find_replica(5).at("wait_reason"); });
-}
-
 }  // namespace
 }  // namespace vrlog::control

@@ -17,11 +17,9 @@ TEST(OutdatedRequest, PollWithoutIsPollStartsNoDrain) {
 
 TEST(OutdatedRequest, ListingOnOldBrokerListIsCompleteOrFails) {
   FaultCluster cluster;
-  cluster.retry_request(1, protocol::OffsetCommitRequest{.group_id = "group",
-                                                         .topics = {{"events", {{.offset = 0}}}}});
+  cluster.retry_request(1, make_commit(0));
   cluster.wait_until_recovered();
-  const int coordinator =
-      cluster.try_request(1, protocol::FindCoordinatorRequest{.key = "group"}).value().node_id;
+  const int coordinator = cluster.find_coordinator();
   const int other_node = (coordinator % 3) + 1;
   cluster.kill_nodes({coordinator});
   cluster.wait_for_status(other_node, {{"live_node_count", 2}});

@@ -67,5 +67,50 @@ TEST(FailedControlLink, ServingPartitionIsNeverReportedUnavailable) {
       458, [&] { EXPECT_THAT(reported_states, testing::Not(testing::Contains("unavailable"))); });
 }
 
+// Nodes 2 and 3 do not reach each other, and the control primary reaches both.
+TEST(FailedBackupLink, ListingOfGroupsIsCompleteOrFails) {
+  FaultClusterOptions options;
+  options.node_options.slow_node_threshold = 10s;
+  FaultCluster cluster(options);
+  std::set<std::string> expected_groups;
+  for (int index = 0; index < 30; ++index) {
+    const std::string group_id = fmt::format("group-{}", index);
+    cluster.retry_request(1, make_commit(0, group_id));
+    expected_groups.insert(group_id);
+  }
+  cluster.wait_until_recovered();
+  const auto list_brokers = [&](int node, const protocol::MetadataRequest& request) {
+    const protocol::MetadataResponse response = cluster.try_request(node, request).value();
+    NodeIds brokers;
+    for (const protocol::Broker& broker : response.brokers) brokers.push_back(broker.node_id);
+    return brokers;
+  };
+  // Returns whether no broker that source names has answered with an error.
+  const auto check_listing = [&](int source) {
+    std::set<std::string> groups;
+    for (const int broker : list_brokers(source, make_metadata_request())) {
+      const auto listing = cluster.try_request(broker, protocol::ListGroupsRequest{}).value();
+      if (listing.error != protocol::kNoError) return false;
+      for (const protocol::ListedGroup& group : listing.groups) groups.insert(group.group_id);
+    }
+    EXPECT_EQ(groups, expected_groups);
+    return true;
+  };
+
+  cluster.cut_links({2}, {3});
+  cluster.wait_until(
+      [&] {
+        return std::ranges::count(list_brokers(2, make_metadata_request()), 3) == 0 &&
+               std::ranges::count(list_brokers(3, make_metadata_request()), 2) == 0;
+      },
+      "the omission of the peers");
+  check_listing(2);
+  check_listing(3);
+  protocol::MetadataRequest request_without_topics;
+  request_without_topics.topics.emplace();
+  EXPECT_THAT(list_brokers(2, request_without_topics), testing::UnorderedElementsAre(1, 2, 3));
+  cluster.wait_until([&] { return check_listing(2); }, "a listing without an error");
+}
+
 }  // namespace
 }  // namespace vrlog::control
