@@ -29,7 +29,7 @@ run: build
 
 build-tests: test-packages build/tools/promtool
 	$(call build_targets,release,all)
-	$(PYTHON) scripts/build_releases.py $(JOBS) --patches tests/harness/releases/patches
+	$(PYTHON) scripts/build_releases.py $(JOBS) 1.5.0 --patches tests/harness/releases/patches
 	PYTHONPATH=tests $(PYTHON) -m harness.current_librdkafka
 
 test: build-tests

@@ -1,4 +1,4 @@
-"""Builds each release of releases.toml from its commit into build/releases/<version>/vrlog."""
+"""Builds releases of releases.toml from their commits into build/releases/<version>/vrlog."""
 
 import argparse
 import hashlib
@@ -54,16 +54,21 @@ def build_release(commit: str, patches: dict[Path, bytes], job_count: str) -> No
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("job_count")
+    parser.add_argument("versions", nargs="*", metavar="VERSION", help="default: every release")
     parser.add_argument("--patches", type=Path, metavar="DIRECTORY",
                         help="also build DIRECTORY/<version>/<name>.patch as vrlog-<name>")
     arguments = parser.parse_args()
-    for release in tomllib.loads(Path("releases.toml").read_text()).get("release", []):
-        output_directory = Path("build/releases", release["version"])
+    commits = {release["version"]: release["commit"]
+               for release in tomllib.loads(Path("releases.toml").read_text())["release"]}
+    if unknown_versions := sorted(set(arguments.versions) - commits.keys()):
+        parser.error(f"releases.toml lacks versions={unknown_versions}")
+    for version in arguments.versions or commits:
+        output_directory = Path("build/releases", version)
         patches = {output_directory / "vrlog": b""}
         if arguments.patches:
-            for path in sorted(arguments.patches.glob(f"{release['version']}/*.patch")):
+            for path in sorted(arguments.patches.glob(f"{version}/*.patch")):
                 patches[output_directory / f"vrlog-{path.stem}"] = path.read_bytes()
-        build_release(release["commit"], patches, arguments.job_count)
+        build_release(commits[version], patches, arguments.job_count)
 
 
 if __name__ == "__main__":

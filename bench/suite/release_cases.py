@@ -3,7 +3,7 @@
 from dataclasses import replace
 from functools import partial
 
-from harness.releases.release_binaries import RELEASES, get_binary, list_formats
+from harness.releases.release_binaries import PREVIOUS_FORMAT, PREVIOUS_VERSION, get_binary
 from suite.disruption_cases import SHORT_RECOVERY_S, record_event_stalls, roll_cluster, run_events
 from suite.experiment import Experiment
 from suite.processes import BenchmarkError
@@ -26,7 +26,5 @@ def measure_format_change(experiment: Experiment, old_release: str, old_format: 
 
 
 def measure_format_changes(experiment: Experiment) -> None:
-    """A roll from the last release of each older format, finalize, revert and a rollback."""
-    last_releases = {release["max_format_version"]: release["version"] for release in RELEASES}
-    for old_format in list_formats(RELEASES[-1])[:-1]:
-        measure_format_change(experiment, last_releases[old_format], old_format)
+    """A roll from the previous release, finalize, revert and a rollback."""
+    measure_format_change(experiment, PREVIOUS_VERSION, PREVIOUS_FORMAT)

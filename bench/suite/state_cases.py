@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from dataclasses import replace
 from pathlib import Path
 
-from harness.releases.release_binaries import get_binary
+from harness.releases.release_binaries import PREVIOUS_VERSION, get_binary
 from suite.cluster import VrlogCluster
 from suite.disruption_cases import PEAK_RATE_PER_NODE, copy_binary, roll_cluster
 from suite.experiment import Experiment
@@ -18,7 +18,6 @@ PRODUCER_COUNT = 40_000
 WINDOW_SIZE = 5
 # Groups hash unevenly to the four coordinator partitions, each of which admits 20,000.
 GROUP_COUNT = 79_000
-OLD_RELEASE = "1.2.4"
 
 
 def read_process_counter(cluster: VrlogCluster, file_name: str, key: str) -> int:
@@ -32,7 +31,7 @@ def start_cluster(experiment: Experiment, is_mixed: bool) -> Iterator[tuple[Vrlo
     """Also yields the binary to roll to. Each replica checkpoints and digests twice in a run."""
     binary = copy_binary(experiment)
     if is_mixed:
-        if not (old_binary := get_binary(OLD_RELEASE)).exists():
+        if not (old_binary := get_binary(PREVIOUS_VERSION)).exists():
             raise BenchmarkError(f"{old_binary} is missing; run `make releases`")
         experiment = replace(experiment, system=replace(experiment.system, binary=old_binary))
     interval = f"{experiment.duration_s * 500}ms"
@@ -43,7 +42,7 @@ def start_cluster(experiment: Experiment, is_mixed: bool) -> Iterator[tuple[Vrlo
 
 def record_rolls(experiment: Experiment, cluster: VrlogCluster, binary: Path,
                  is_mixed: bool) -> None:
-    roll_cluster(experiment, cluster, binary, f"from {OLD_RELEASE}: " if is_mixed else "")
+    roll_cluster(experiment, cluster, binary, f"from {PREVIOUS_VERSION}: " if is_mixed else "")
     if is_mixed:
         roll_cluster(experiment, cluster, experiment.system.binary, "not finalized: ")
 

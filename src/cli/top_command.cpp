@@ -87,9 +87,6 @@ Result<> run_top(const Arguments& arguments) {
   for (bool is_first = true;; is_first = false) {
     Result<Json> load = client.call_operation(
         "cluster.top", {{"limit", choose_row_count(arguments, is_refreshing)}});
-    if (!load && load.error().code == ErrorCode::kNotFound)
-      load.error().message =
-          "the node at --admin runs a release before 1.4.0, which reports no load";
     if (!load && is_first) return tl::unexpected(load.error());
     if (is_refreshing) fmt::print("{}", kClearScreen);
     if (load) {

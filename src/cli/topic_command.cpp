@@ -83,10 +83,6 @@ void print_expiring_records(const Json& expiring, bool is_dry_run) {
         "That omits {unknown_partition_count} partitions that could not be asked, "
         "which may lose all their records.")(expiring);
   }
-  if (!expiring.at("undelayed_nodes").empty()) {
-    make_line_printer("Nodes {undelayed_nodes} run an older release, which applies it at once.")(
-        expiring);
-  }
 }
 
 void print_topic(const Json& topic) {

@@ -4,7 +4,7 @@
 #include "cli/admin_command.h"
 #include "cli/commands.h"
 #include "control/admin/operations.h"
-#include "format/version.h"
+#include "format/support.h"
 #include "node/config/toml.h"
 #include "node/process/build_info.h"
 
@@ -37,8 +37,9 @@ Result<Json> fetch_status(AdminCall& call) {
     for (const Json& release : releases) {
       const auto [lowest, highest] =
           std::minmax(status.at("format_level"), status.at("format_floor"));
-      if (release.at("min_format_version") <= lowest &&
-          highest <= release.at("max_format_version")) {
+      const Json& max_version = release.at("max_format_version");
+      if (release.at("min_format_version") <= lowest && highest <= max_version &&
+          max_version >= format::kOldestPeerVersion.value) {
         versions.insert(release.at("build_version"));
       }
     }
@@ -79,15 +80,9 @@ Result<Json> call_revert(AdminCall& call) {
   // An unfinished revert can complete between two calls, which would lower the default version.
   if (!call.request.contains("format_version") && !call.request.contains("topics")) {
     const Json status = TRY(call.client.call_operation("upgrade.status"));
-    const int floor = status.at("format_floor");
-    // Releases before 1.5.0 report no revert_format_version. A pending finalize can have raised the
-    // floor by several versions.
-    int highest = status.value("format_level", floor);
-    for (const Json& topic : status.value("topics", Json::array()))
-      highest = std::max(highest, topic.at("format_version").get<int>());
-    if (status.at("has_control_quorum") && floor > format::kFormat1.value)
-      call.request["format_version"] =
-          status.value("revert_format_version", std::min(floor - 1, highest));
+    if (status.at("has_control_quorum") && status.at("format_floor") > format::kFormat1.value &&
+        status.contains("revert_format_version"))
+      call.request["format_version"] = status.at("revert_format_version");
   }
   Result<Json> result = call_until_complete(call);
   if (result || result.error().code != ErrorCode::kFailedPrecondition ||

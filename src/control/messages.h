@@ -29,11 +29,8 @@ struct Register {
   static std::uint64_t make_session_id(BranchId branch, std::uint32_t random_value) {
     return (std::uint64_t{branch.value} << 32U) | random_value;
   }
-  // Returns the branch of metadata_version. Builds before format 4 send a wholly random session_id.
-  std::optional<BranchId> find_branch() const {
-    if (node.format_versions.max < FormatVersion{4}) return std::nullopt;
-    return BranchId{static_cast<std::uint32_t>(session_id >> 32U)};
-  }
+  // Returns the branch of metadata_version.
+  BranchId get_branch() const { return BranchId{static_cast<std::uint32_t>(session_id >> 32U)}; }
 
   std::uint64_t session_id = 0;
   NodeRegistration node;

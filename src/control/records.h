@@ -72,7 +72,8 @@ struct NodeInfo : NodeRegistration {
   // The version that registered process_id. It is also the index of that process's producer ID
   // block. MetadataVersion{} means that the node has only taken part in `cluster init`.
   MetadataVersion registration_version;
-  // The build that the node ran before build_id. A restart onto it is a rollback.
+  // The build that the node ran before build_id. A restart onto it is a rollback. Empty if the node
+  // left that build during a digest mismatch.
   std::string previous_build_id;
   NodeState state = NodeState::kActive;
   // Set by `node drain`, until the next process of the node registers.

@@ -36,7 +36,6 @@ enum class Feature : std::uint8_t {
   kKafka4Requests = 5,    // Metadata 13 and the other request versions of kVersionLimits
   kKafkaAcls = 5,         // Denials, kDescribe, kCreate, and ACLs of a user without a credential
   kLargeEntries = 5,      // An entry that holds one batch can exceed kMaxRegularEntrySize.
-  kLoadReports = 5,       // A node answers a request for its load.
   kMetadataBase = 5,      // MetadataFile::base_checksum
   kMirrorTargets = 5,     // Topics that refuse producers, and SkipOffsetsCommand
   kQuotas = 5,            // The quotas of the metadata

@@ -24,4 +24,12 @@ Result<> check_compatibility(const FormatSupport& local, const FormatSupport& ot
   return {};
 }
 
+Result<> check_support_window(VersionRange local, VersionRange other) {
+  if (other.max >= kOldestPeerVersion || local.max <= kOldestPeerVersion) return {};
+  return make_error(ErrorCode::kUnsupportedVersion,
+                    "its max_format_version={} is below {}, and a release with format range={} "
+                    "runs only beside {} and later; roll every node to {} first",
+                    other.max, kOldestPeerVersion, local, kOldestPeerRelease, kOldestPeerRelease);
+}
+
 }  // namespace vrlog::format

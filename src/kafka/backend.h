@@ -26,9 +26,6 @@ struct BrokerInfo {
   std::string rack;
   // False for a node that is being drained or decommissioned.
   bool can_lead = true;
-  // It runs a release before 1.5.0, whose ListGroups has the groups of the partitions that it
-  // leads.
-  bool lists_led_groups = false;
 };
 
 struct TopicInfo {

@@ -62,6 +62,7 @@ Result<> check_peer(const PeerIdentity& local, const PeerIdentity& peer, NodeId 
   if (expected_node != NodeId{} && peer.node_id != expected_node) {
     return make_error(ErrorCode::kNotFound, "node {} was expected at that address", expected_node);
   }
+  TRY(format::check_support_window(local.format_support.versions, peer.format_support.versions));
   return format::check_compatibility(local.format_support, peer.format_support);
 }
 

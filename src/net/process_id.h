@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/disk_generation.h"
+#include "format/features.h"
 #include "net/identity.h"
 
 namespace vrlog::net {
@@ -13,10 +14,10 @@ inline ProcessId make_process_id(DiskGeneration generation, std::uint64_t random
   return ProcessId{(std::uint64_t{generation.value} << 32U) | (random_value >> 32U)};
 }
 
-// The process IDs of builds without format 4 are wholly random.
+// The process IDs that builds without format 4 have left in the metadata are wholly random.
 inline std::optional<DiskGeneration> find_disk_generation(ProcessId process_id,
                                                           format::VersionRange versions) {
-  if (versions.max < FormatVersion{4}) return std::nullopt;
+  if (!has_feature(versions.max, Feature::kPeerGenerations)) return std::nullopt;
   return DiskGeneration(static_cast<std::uint32_t>(process_id.value >> 32U));
 }
 

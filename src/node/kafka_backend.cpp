@@ -27,13 +27,10 @@ constexpr Duration kResetLifetime = 2s;
 constexpr Duration kMaxClientReconnectBackoff = 10s;
 
 kafka::BrokerInfo to_broker(const control::NodeInfo& node) {
-  // The highest format of release 1.5.0.
-  constexpr FormatVersion kFirstListingVersion{7};
   return {.node = node.id,
           .address = node.kafka_address,
           .rack = node.rack,
-          .can_lead = node.can_lead(),
-          .lists_led_groups = node.format_versions.max < kFirstListingVersion};
+          .can_lead = node.can_lead()};
 }
 
 // Without such a replica, a node that reaches no peer can serve no partition of topic.

@@ -28,20 +28,9 @@ std::optional<PreviewRetentionRequest> make_preview_request(const control::Topic
       .retention_bytes = control::get_integer_setting(settings, "retention.bytes")};
 }
 
-// Returns the members of an assignment whose release neither previews nor delays a retention.
-std::vector<NodeId> list_older_nodes(const control::ClusterMetadata& metadata,
-                                     const control::Assignment& assignment) {
-  std::vector<NodeId> nodes = assignment.list_member_nodes();
-  std::erase_if(nodes, [&](NodeId node) {
-    return metadata.find_node(node)->format_versions.max >= PreviewRetentionRequest::kFirstVersion;
-  });
-  return nodes;
-}
-
 struct Preview {
   PreviewRetentionReply total;
   std::size_t unknown_partition_count = 0;
-  std::set<NodeId> older_nodes;
   std::unique_ptr<io::Timer> timer;
   Function<void(Json)> on_done;
 
@@ -50,7 +39,8 @@ struct Preview {
     std::exchange(on_done, nullptr)({{"record_count", total.record_count},
                                      {"bytes", total.size},
                                      {"unknown_partition_count", unknown_partition_count},
-                                     {"undelayed_nodes", older_nodes}});
+                                     // The commands of release 1.5.0 require this key.
+                                     {"undelayed_nodes", Json::array()}});
   }
 };
 
@@ -63,9 +53,6 @@ void preview_retention(const ShardSet& shards, const control::Topic& topic,
   preview->timer->start_timer(kPreviewTimeout);
   const Completion completion([preview] { preview->finish_preview(); });
   for (std::uint32_t index = 0; index < topic.partitions.size(); ++index) {
-    const auto older_nodes = list_older_nodes(*shard.get_view().metadata, *topic.partitions[index]);
-    preview->older_nodes.insert(older_nodes.begin(), older_nodes.end());
-    if (!older_nodes.empty()) continue;
     auto on_reply = [preview,
                      finish_part = completion.add_part()](const vsr::Reply& reply) mutable {
       const auto body = partition::parse_reply<PreviewRetentionReply>(reply);

@@ -338,17 +338,6 @@ void Shard::pass_peer_socket(std::uint32_t shard_index, std::unique_ptr<io::Sock
 }
 
 void Shard::handle_connected(const net::PeerIdentity& peer, net::Lane lane) {
-  // Such a peer cannot decode this node's request to join, and so cannot refuse it.
-  if (options_.data_directories.size() > 1 && view_.metadata->nodes.empty() &&
-      peer.cluster_id != ClusterId{} &&
-      !has_feature(peer.format_support.versions.max, Feature::kVolumes)) {
-    return node_.stop_node(
-        make_error(ErrorCode::kUnsupportedVersion,
-                   "several data_directories need format version {}, and node {} supports only {}; "
-                   "start this node with one directory",
-                   get_first_version(Feature::kVolumes), peer.node_id, peer.format_support.versions)
-            .value());
-  }
   if (const FormatVersion version = peer.format_support.versions.max;
       version < peers_.format_level) {
     peers_.older_peers[peer.node_id] = version;
@@ -440,22 +429,9 @@ void Shard::record_peer_activity(NodeId node) {
   }
 }
 
-bool Shard::must_ignore_sender(NodeId sender, GroupId group) {
-  if (!peer_filter_.needs_merge(sender)) return false;
-  const HostedReplica* replica = find_replica(group);
-  if (replica == nullptr || !peer_filter_.must_ignore_unmerged(replica->get_protocol()))
-    return false;
-  if (ignored_senders_.insert(sender).second) {
-    log_warning("event=peer_ignored group={} node={} reason={:?}", group, sender,
-                "peer-generations.frame was lost here, and that node cannot report its copy until "
-                "it runs release 1.5.0 or later");
-  }
-  return true;
-}
-
 void Shard::handle_protocol_frame(NodeId sender, GroupId group, const format::Frame& frame) {
   HostedReplica* replica = find_replica(group);
-  if (replica == nullptr || must_ignore_sender(sender, group)) return;
+  if (replica == nullptr) return;
   storage_->replicas.record_message(sender);
   replica->send_event([&](vsr::Replica& protocol, MonotonicTime now) {
     if (const Result<> result = protocol.handle_frame(sender, frame, now); !result) {
@@ -517,8 +493,7 @@ void Shard::handle_message(const net::FrameSource& source, const HeartbeatBundle
   for (const vsr::Heartbeat& heartbeat : message.heartbeats) {
     if (may_lack_deletion(*view_.metadata, source.peer, heartbeat.group.topic)) continue;
     run_on_home_shard(heartbeat.group, [sender = source.peer.node_id, heartbeat](Shard& home) {
-      if (home.storage_ && !home.must_ignore_sender(sender, heartbeat.group))
-        home.storage_->replicas.handle_heartbeat(sender, heartbeat);
+      if (home.storage_) home.storage_->replicas.handle_heartbeat(sender, heartbeat);
     });
   }
 }

@@ -122,8 +122,6 @@ class Shard final : net::PeerHost, RequestHandler {
   template <typename Action>
   void post_to_all_loops(const Action& action);
   HostedReplica* find_replica(GroupId group) const;
-  // See PeerGenerationFilter::must_ignore_unmerged. Requires the home shard of group.
-  bool must_ignore_sender(NodeId sender, GroupId group);
   void call_local_replica(GroupId group, const CallArguments& arguments, CallCallback on_done);
   void send_call_reply(net::ConnectionId connection, ReplicaCallReply reply);
   std::vector<NodeId> list_candidates(GroupId group);
@@ -142,8 +140,6 @@ class Shard final : net::PeerHost, RequestHandler {
   bool should_shed_ = false;
   // The peers whose last HeartbeatBundle had another shard count.
   std::set<NodeId> differently_sharded_nodes_;
-  // The senders for which must_ignore_sender has logged its warning.
-  std::set<NodeId> ignored_senders_;
   // Of the peers that send heartbeats and that the metadata lacks. Shard 0 asks the agent instead.
   std::map<NodeId, io::Address> learned_addresses_;
   SilenceDetector silence_detector_{options_.node_id, options_.tick_interval,

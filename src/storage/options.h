@@ -34,8 +34,6 @@ struct StorageOptions {
   // the simulator sets it because its entries are too small to fill a ring. See
   // journal/bugs/bug-421-wal-deadlock.md.
   bool should_always_overflow = false;
-  // While this is true, stalled entries stay in the ring. It may be null.
-  const std::atomic<bool>* is_overflow_suspended = nullptr;
   // The disk is full while fewer bytes than this are available.
   std::uint64_t min_available_bytes = 256 << 20;
   // Each shard allocates a file of this size, and shrinks it when the disk becomes full.

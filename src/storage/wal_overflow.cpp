@@ -96,9 +96,8 @@ void WalOverflow::move_stalled_entries() {
     size += entry->frame.size();
     if (!entry->overflow_file) unwritten_size += entry->frame.size();
   }
-  const std::atomic<bool>* is_suspended = context_.options.is_overflow_suspended;
   // A part of the files would free nothing in the ring, and take the space that checkpoints need.
-  if (size <= get_max_stalled_size() || (is_suspended != nullptr && *is_suspended) ||
+  if (size <= get_max_stalled_size() ||
       unwritten_size > context_.space.get_space().available_bytes) {
     is_busy_ = false;
     return callbacks_.on_checked();

@@ -95,11 +95,6 @@ Result<> remove_unused_overflow_markers(io::Disk& disk, const std::string& data_
   return {};
 }
 
-bool has_overflow_marker(io::Disk& disk, const std::string& data_path) {
-  const Result<std::vector<std::string>> names = disk.list_directory(data_path);
-  return names && std::ranges::any_of(*names, is_overflow_marker);
-}
-
 Result<std::vector<ScannedOverflowFile>> scan_overflow_files(io::Disk& disk,
                                                              const std::string& shard_path,
                                                              const WalScanOptions& options,

@@ -16,13 +16,12 @@ std::string get_overflow_file_name(std::uint32_t salt, WalPosition position,
 // While a shard has overflow files, its data directory has a marker for it. Releases before 1.5.0
 // parse the marker as a node file of an unsupported version, and refuse the directory.
 bool is_overflow_marker(std::string_view name);
-// These four block.
+// These three block.
 Result<> write_overflow_marker(io::Disk& disk, const std::string& shard_path);
 // Does nothing while the shard has an overflow file.
 Result<> remove_unused_overflow_marker(io::Disk& disk, const std::string& shard_path);
 // The same for every marker, including those of shards that no longer exist.
 Result<> remove_unused_overflow_markers(io::Disk& disk, const std::string& data_path);
-bool has_overflow_marker(io::Disk& disk, const std::string& data_path);
 
 struct ScannedOverflowFile {
   std::string name;

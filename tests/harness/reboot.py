@@ -25,3 +25,9 @@ def clear_machine_memory(cluster: Cluster, node_ids: list[int]) -> None:
     for node_id in node_ids:
         for path in list_witness_files(cluster.get_data_directory(node_id)):
             path.unlink()
+
+
+def start_without_witness(cluster: Cluster, node_id: int) -> None:
+    """Like a release before 1.3.0, the process neither reads nor updates the node's witnesses."""
+    directory = cluster.get_node_directory(node_id) / "other-witnesses"
+    cluster.run_dev("start", node_id, env={**os.environ, "VRLOG_WITNESS_DIRECTORY": str(directory)})

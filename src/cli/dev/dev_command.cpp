@@ -6,7 +6,6 @@
 #include "cli/dev/readiness.h"
 #include "cli/dev/roll.h"
 #include "cli/upgrade_options.h"
-#include "node/process/witness_directory.h"
 
 namespace vrlog::cli {
 namespace {
@@ -73,11 +72,6 @@ Result<> run_start(const Arguments& arguments) {
   const auto all_nodes = TRY(find_local_nodes(arguments.get_text("--dir"), {}));
   NodeLauncher launcher;
   TRY(launcher.start_nodes(nodes, get_binary(arguments), timeout));
-  for (const LocalNode& node : nodes) {
-    // A running build that keeps witnesses has them open.
-    if (arguments.has_value("--binary") && select_stopped_nodes({node}).empty())
-      node::discard_unused_witnesses(node.directory / "data");
-  }
   TRY(confirm_restore_if_alone(all_nodes, launcher, timeout));
   print_nodes(arguments, "Started", nodes);
   return {};

@@ -3,12 +3,15 @@
 #include <absl/strings/str_split.h>
 #include <sys/wait.h>
 #include <sysexits.h>
+#include <unistd.h>
 
 #include <csignal>
+#include <nlohmann/json.hpp>
 #include <set>
 
 #include "cli/dev/processes.h"
 #include "cli/progress.h"
+#include "format/support.h"
 #include "node/config/values.h"
 
 namespace vrlog::cli {
@@ -67,6 +70,21 @@ void report_other_binaries(const std::vector<LocalNode>& nodes, const Path& bina
                  node.id);
     }
   }
+}
+
+// A program that reports no version is left to fail in its start.
+Result<> check_binary_release(const Path& binary, const Path& output_path) {
+  const pid_t process = TRY(spawn_daemon({absolute(binary), "version", "--json"}, output_path));
+  TEMP_FAILURE_RETRY(waitpid(process, nullptr, 0));
+  const auto build = nlohmann::json::parse(read_file(output_path).value_or(""), nullptr, false);
+  remove(output_path);
+  if (!build.contains("max_format_version")) return {};
+  const FormatVersion version{build.at("max_format_version").get<std::uint16_t>()};
+  const Result<> result =
+      format::check_support_window(format::kSupportedVersions, {.max = version});
+  if (result) return {};
+  return make_error(result.error().code, "{} is refused: {}", binary.string(),
+                    result.error().message);
 }
 
 }  // namespace
@@ -130,7 +148,10 @@ Result<> stop_nodes(const std::vector<LocalNode>& nodes, int signal_number, Dura
 Result<> NodeLauncher::start_nodes(const std::vector<LocalNode>& nodes,
                                    const std::optional<Path>& binary, Duration timeout) {
   TRY(wait_for_exits(nodes, {}, timeout));
-  if (binary) report_other_binaries(nodes, *binary);
+  if (binary) {
+    TRY(check_binary_release(*binary, nodes.front().directory / "version.json"));
+    report_other_binaries(nodes, *binary);
+  }
   for (const LocalNode& node : select_stopped_nodes(nodes)) {
     const Path program =
         binary ? absolute(*binary)

@@ -2,6 +2,7 @@
 #include "control/policy/formats.h"
 #include "control/policy/permits.h"
 #include "control/primary/broadcast_schedule.h"
+#include "format/support.h"
 
 namespace vrlog::control {
 namespace {
@@ -105,6 +106,12 @@ Result<Json> request_permit(ClusterView& view, const Arguments& arguments) {
   versions.max = TRY(arguments.get_value("max_format_version", versions.max));
   if (const Result<> result = check_build_versions(view.get_metadata(), versions); !result) {
     return make_error(ErrorCode::kFailedPrecondition, "{}", result.error().message);
+  }
+  if (const Result<> result =
+          format::check_support_window({.max = get_newest_version(view)}, versions);
+      !result) {
+    return make_error(ErrorCode::kFailedPrecondition, "build {:?} is refused: {}", build_id,
+                      result.error().message);
   }
   const std::uint64_t abort_count = view.get_metadata().roll.abort_count;
   if (TRY(arguments.get_value("abort_count", abort_count)) < abort_count) {

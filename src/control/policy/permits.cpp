@@ -74,27 +74,10 @@ std::string find_canary_blocker(const ClusterMetadata& metadata, NodeId node,
 
 // After a rollback, the node's previous build is the newer one.
 bool is_rollback(const ClusterView& view, const NodeInfo& node, const std::string& build_id,
-                 std::string build_version) {
+                 const std::string& build_version) {
   if (build_id != node.previous_build_id || view.rolled_back_builds.contains(build_id))
     return false;
-  // The requests of early releases have no build_version.
-  for (const auto& [id, info] : view.get_metadata().nodes) {
-    if (build_version.empty() && info->build_id == build_id) build_version = info->build_version;
-  }
   return strverscmp(build_version.c_str(), node.build_version.c_str()) <= 0;
-}
-
-// A release before 1.3.0 applies a shorter retention without its delay.
-std::string find_retention_blocker(const ClusterView& view, const std::string& build_version) {
-  if (build_version.empty() || strverscmp(build_version.c_str(), "1.3.0") >= 0) return {};
-  for (const auto& [id, topic] : view.get_metadata().topics) {
-    if (!has_delayed_retention(topic->settings)) continue;
-    return fmt::format(
-        "release {} would apply the shorter retention of topic {:?} at once; wait for "
-        "record_deletion_delay, or set the old value",
-        build_version, topic->name);
-  }
-  return {};
 }
 
 // A group that lacks a member stays at kPending until that member returns, and holds up no permit.
@@ -134,8 +117,6 @@ std::string find_permit_blocker(const ClusterView& view, const NodeInfo& node,
                        blocked->second);
   }
   if (metadata.formats.pending_finalize) return "`vrlog upgrade finalize` is in progress";
-  if (std::string blocker = find_retention_blocker(view, build_version); !blocker.empty())
-    return blocker;
   if (is_voting_nowhere(view, node.id)) return {};
   if (!is_exempt_from_pause && !metadata.roll.pause_reason.empty()) {
     return fmt::format("the roll is paused: {}", metadata.roll.pause_reason);

@@ -63,7 +63,7 @@ void Primary::handle_register(Sender sender, const Register& request) {
 // While the control group is behind, each node keeps serving from its own copy.
 std::optional<SessionEnd> Primary::check_history(const Register& request) {
   history_guard_.record_copy(view_.get_metadata(), request.node.id,
-                             {request.find_branch(), request.metadata_version, view_.now});
+                             {request.get_branch(), request.metadata_version, view_.now});
   start_pending_branch();
   if (!history_guard_.is_behind()) return std::nullopt;
   is_branch_pending_ = true;

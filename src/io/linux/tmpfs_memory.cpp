@@ -83,11 +83,11 @@ bool is_deleted(const std::string& path) {
   return !path.empty() && ::access(path.c_str(), F_OK) != 0 && errno == ENOENT;
 }
 
-Result<> remove_unused_files(const std::string& directory, const auto& matches_owner) {
+Result<> remove_orphaned_files(const std::string& directory) {
   for (const std::string& name : TRY(get_linux_disk().list_directory(directory))) {
     if (!name.ends_with(kFileSuffix)) continue;
     const std::string path = fmt::format("{}/{}", directory, name);
-    if (matches_owner(read_header(path).owner_directory) && open_locked_file(path, 0))
+    if (is_deleted(read_header(path).owner_directory) && open_locked_file(path, 0))
       ::unlink(path.c_str());
   }
   return {};
@@ -136,7 +136,7 @@ class TmpfsRegion final : public VolatileRegion {
 Result<std::unique_ptr<VolatileRegion>> TmpfsMemory::open_region(const std::string& owner_directory,
                                                                  std::uint32_t region_index) {
   TRY(ensure_private_directory(directory_));
-  TRY(remove_unused_files(directory_, is_deleted));
+  TRY(remove_orphaned_files(directory_));
   const Header header = TRY(make_header(owner_directory));
   const std::string path =
       fmt::format("{}/{:016x}-{}{}", directory_, compute_checksum(to_bytes(header.owner_directory)),
@@ -146,12 +146,6 @@ Result<std::unique_ptr<VolatileRegion>> TmpfsMemory::open_region(const std::stri
   // A file of another kernel boot was restored from a backup of the whole machine.
   if (read_header(path) != header) TRY(region->reset_file(header));
   return region;
-}
-
-Result<> TmpfsMemory::remove_regions(const std::string& owner_directory) const {
-  const Header header = TRY(make_header(owner_directory));
-  return remove_unused_files(
-      directory_, [&](const std::string& owner) { return owner == header.owner_directory; });
 }
 
 }  // namespace vrlog::io

@@ -13,8 +13,6 @@ class TmpfsMemory final : public VolatileMemory {
   // Also deletes the files of regions whose owner_directory no longer exists.
   Result<std::unique_ptr<VolatileRegion>> open_region(const std::string& owner_directory,
                                                       std::uint32_t region_index) override;
-  // Deletes the regions of owner_directory that no process has open.
-  Result<> remove_regions(const std::string& owner_directory) const;
 
  private:
   std::string directory_;

@@ -317,16 +317,8 @@ NodeId choose_listing_node(ServerContext& context, GroupId partition) {
             context.backend.was_peer_silent(replica));
   });
   if (node == info.replicas.end()) return {};
-  const auto lists_led_groups = [&](NodeId replica) {
-    const std::optional<BrokerInfo> broker = context.backend.find_broker(replica);
-    return broker && broker->lists_led_groups;
-  };
-  const NodeId listing_node =
-      lists_led_groups(*node) || lists_led_groups(info.leader) ? info.leader : *node;
   // This node's Metadata omits a silent replica, but the nodes that hear it leave its groups to it.
-  return context.backend.was_peer_silent(*node) || context.backend.was_peer_silent(listing_node)
-             ? NodeId{}
-             : listing_node;
+  return context.backend.was_peer_silent(*node) ? NodeId{} : *node;
 }
 
 }  // namespace

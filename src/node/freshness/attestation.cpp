@@ -37,7 +37,7 @@ Result<> check_attestable(const PeerGenerations& generations, Shard& shard) {
   if (unmerged_nodes.empty()) return {};
   return make_error(ErrorCode::kFailedPrecondition,
                     "it has lost peer-generations.frame and needs the copies of nodes [{}]; start "
-                    "those with release 1.5.0 or later, or, if no disk of any member was cloned or "
+                    "those, or, if no disk of any member was cloned or "
                     "restored, boot it once with cold_start_quorum = \"majority\"",
                     control::join_values(unmerged_nodes, ", "));
 }

@@ -16,12 +16,6 @@ constexpr const char* kFileName = "peer-generations";
 constexpr std::size_t kMaxHeldSize = 1 << 20;
 constexpr Duration kRetryDelay = 100ms;
 
-// Releases before 1.5.0 cannot report their file.
-bool awaits_report(const PeerGenerations& generations, const net::PeerIdentity& peer) {
-  return generations.needs_merge(peer.node_id) &&
-         (peer.build_version.empty() || strverscmp(peer.build_version.c_str(), "1.5.0") >= 0);
-}
-
 Result<PeerGenerations> decode_report(const std::string& report) {
   const control::Json json = TRY(control::parse_json(report));
   std::string bytes;
@@ -156,7 +150,7 @@ Result<> PeerGenerationStore::merge_report(NodeId node, const std::string& repor
 }
 
 void PeerGenerationStore::record_peer(const net::PeerIdentity& peer) {
-  if (awaits_report(generations_, peer)) return request_report(peer.node_id);
+  if (generations_.needs_merge(peer.node_id)) return request_report(peer.node_id);
   const std::optional<DiskGeneration> generation = net::find_disk_generation(peer);
   const auto known = generations_.find_generation(peer.node_id, peer.disk_id);
   if (!generation || (known && get_boot_count(*known) >= get_boot_count(*generation))) return;
@@ -199,19 +193,9 @@ bool PeerGenerationFilter::is_disk_replaced(const net::PeerIdentity& peer,
 }
 
 bool PeerGenerationFilter::is_recorded(const net::PeerIdentity& peer) const {
-  if (awaits_report(*generations_, peer)) return false;
+  if (generations_->needs_merge(peer.node_id)) return false;
   const std::optional<DiskGeneration> generation = net::find_disk_generation(peer);
   return !generation || generation == generations_->find_generation(peer.node_id, peer.disk_id);
-}
-
-// A member of a smaller group needs the report of every other one. Below kFirstVersion, the members
-// can run releases that store no generations, and a roll from those must not wait.
-bool PeerGenerationFilter::must_ignore_unmerged(const vsr::Replica& protocol) const {
-  const format::Membership& membership = protocol.get_membership();
-  return protocol.needs_freshness_proof() &&
-         membership.members.size() > membership.get_majority_size() + 1 &&
-         protocol.get_format_version() >= PeerGenerations::kFirstVersion &&
-         !list_unmerged_members(protocol, *generations_).empty();
 }
 
 bool PeerGenerationFilter::hold_frame(const net::FrameSource& source, const format::Frame& frame) {

@@ -96,12 +96,6 @@ class PeerGenerationFilter {
   }
   void clear_cache() { admitted_peers_ = {}; }
 
-  // Whether the file was lost, and that of node is not merged. Only then can must_ignore_unmerged
-  // apply to its frames, and only an older release is admitted in that state.
-  bool needs_merge(NodeId node) const { return generations_->needs_merge(node); }
-  // Whether the reports of such nodes could make protocol fresh although it has missed a clone.
-  bool must_ignore_unmerged(const vsr::Replica& protocol) const;
-
   // Returns true for the first held frame of a process.
   bool hold_frame(const net::FrameSource& source, const format::Frame& frame);
   void copy_generations(const PeerGenerationFilter& source) { generations_ = source.generations_; }

@@ -1,7 +1,6 @@
 #include "node/load/load_survey.h"
 
 #include "control/admin/arguments.h"
-#include "format/features.h"
 
 namespace vrlog::node {
 namespace {
@@ -42,9 +41,6 @@ void LoadSurvey::start_survey() {
     if (node->state == control::NodeState::kDecommissioned || id == options_.node_id) continue;
     if (view_.down_nodes.contains(id)) {
       report->missing_nodes[id.value] = "down";
-    } else if (!has_feature(node->format_versions.max, Feature::kLoadReports)) {
-      report->missing_nodes[id.value] =
-          fmt::format("release {} reports no load", node->build_version);
     } else {
       nodes.push_back(id);
     }

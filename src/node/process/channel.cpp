@@ -7,6 +7,8 @@
 #include <array>
 #include <cstring>
 
+#include "format/support.h"
+
 namespace vrlog::node {
 namespace {
 
@@ -52,6 +54,14 @@ Result<ChannelHello> Channel::negotiate_version() {
   }
   version_ = std::min(local.versions.max, remote.versions.max);
   return remote;
+}
+
+Result<ChannelHello> Channel::negotiate_takeover() {
+  ChannelHello remote = TRY(negotiate_version());
+  const Result<> result = format::check_support_window(format::kSupportedVersions, remote.versions);
+  if (result) return remote;
+  return make_error(result.error().code, "a takeover with vrlog {} is refused: {}",
+                    remote.build.version, result.error().message);
 }
 
 void Channel::send_failure(const Error& error) {

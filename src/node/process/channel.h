@@ -26,6 +26,8 @@ class Channel {
 
   // Must precede all messages. Returns what the other side declared.
   Result<ChannelHello> negotiate_version();
+  // The same between a predecessor and its successor, which must be within the support window.
+  Result<ChannelHello> negotiate_takeover();
 
   template <typename Message>
   Result<> send_message(const Message& message, std::span<const int> descriptors = {}) {
@@ -43,7 +45,6 @@ class Channel {
   Result<std::vector<io::Descriptor>> take_descriptors(std::size_t expected_count);
 
   int get_descriptor() const { return socket_.get(); }
-  FormatVersion get_version() const { return version_; }
 
  private:
   Result<> send_frame(Bytes frame, std::span<const int> descriptors);

@@ -20,18 +20,14 @@ namespace vrlog::node {
 class NodeRuntime final : private NodeEnvironment {
  public:
   NodeRuntime(ConfigSource source, NodeConfig config)
-      : source_(std::move(source)), config_(std::move(config)) {
-    config_.options.storage.is_overflow_suspended = &is_overflow_suspended_;
-  }
+      : source_(std::move(source)), config_(std::move(config)) {}
   ~NodeRuntime() override;
 
   // In either order. Until the node has booted, the admin server reports that it is not ready.
   Result<> start_admin_server();
   Result<> boot_node();
-  // These precede boot_node. See storage::DirectoryOptions.
-  void record_voting_predecessor() { has_voting_predecessor_ = true; }
-  void record_witnessing_predecessor() { has_witnessing_predecessor_ = true; }
-  void set_overflow_suspended(bool is_suspended) { is_overflow_suspended_ = is_suspended; }
+  // Precedes boot_node. See storage::DirectoryOptions.
+  void record_predecessor() { has_predecessor_ = true; }
   // Makes boot_node omit the disks that have begun to hang since prepare_environment.
   void probe_disks();
 
@@ -62,8 +58,7 @@ class NodeRuntime final : private NodeEnvironment {
   void stop_node(const Error& error) override;
   io::VolatileMemory& get_volatile_memory() override { return volatile_memory_; }
   LoopPool* get_loop_pool() override { return &loops_; }
-  bool has_voting_predecessor() const override { return has_voting_predecessor_; }
-  bool has_witnessing_predecessor() const override { return has_witnessing_predecessor_; }
+  bool has_witnessing_predecessor() const override { return has_predecessor_; }
   NodeProblems list_problems() override { return list_process_problems(); }
   Result<std::unique_ptr<io::EventLoop>> create_volume_loop(io::EventLoop& loop) override;
   Result<> create_node();
@@ -77,10 +72,8 @@ class NodeRuntime final : private NodeEnvironment {
 
   ConfigSource source_;
   NodeConfig config_;
-  std::atomic<bool> is_overflow_suspended_ = false;
   io::TmpfsMemory volatile_memory_{get_witness_directory(::geteuid())};
-  bool has_voting_predecessor_ = false;
-  bool has_witnessing_predecessor_ = false;
+  bool has_predecessor_ = false;
   std::shared_ptr<io::ListenerTable> listeners_ = std::make_shared<io::ListenerTable>();
   io::LoopOptions loop_options_;
   CertificateMonitor certificate_monitor_{config_};

@@ -70,7 +70,7 @@ Result<> serve_until_stopped(NodeProcess& process) {
 }
 
 Result<> run_process(const ConfigSource& source, std::optional<Channel>& predecessor) {
-  if (predecessor) TRY(predecessor->negotiate_version());
+  if (predecessor) TRY(predecessor->negotiate_takeover());
   SignalQueue signals;
   NodeConfig config = TRY(load_config(source, take_config_content()));
   const BuildInfo build = get_build_info();

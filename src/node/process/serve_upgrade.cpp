@@ -1,10 +1,8 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include "format/features.h"
 #include "node/process/connection_transfer.h"
 #include "node/process/node_process.h"
-#include "node/process/overflow_check.h"
 #include "node/process/restart_permit.h"
 #include "node/process/successor_process.h"
 #include "node/process/upgrade_socket.h"
@@ -38,7 +36,7 @@ class Upgrade {
     preflight_ = {.peer_addresses = TRY(runtime_.list_preflight_peers()),
                   .socket_name = TRY(make_upgrade_socket_name(options))};
     report_progress("running the preflight of " + request_.binary);
-    TRY(wait_for_preflight());
+    TRY(start_successor(request_.binary));
     TRY(wait_for_permit());
     was_caught_up_ = runtime_.wait_until_caught_up(kHealthCheckTimeout).has_value();
     report_progress("handing over primaries");
@@ -57,16 +55,9 @@ class Upgrade {
     report_progress("starting the new process");
     TRY(runtime_.release_storage(true));
     const BuildInfo build = successor_->get_hello().build;
-    // A group can have stalled since the permit was granted.
-    const Result<> readable = check_successor_reads_files();
-    const Result<> result = readable.and_then([this] {
-      return hand_over_node(was_caught_up_,
-                            std::chrono::milliseconds(request_.catch_up_timeout_ms));
-    });
+    const Result<> result =
+        hand_over_node(was_caught_up_, std::chrono::milliseconds(request_.catch_up_timeout_ms));
     if (result) {
-      if (!has_feature(successor_->get_hello().versions.max, Feature::kWitness))
-        std::ranges::for_each(runtime_.get_config().options.list_data_directories(),
-                              discard_unused_witnesses);
       static_cast<void>(command_.send_message(UpgradeProgress{.serving_build = build}));
       return {};
     }
@@ -78,7 +69,7 @@ class Upgrade {
     const std::string failure =
         fmt::format("{} failed to boot or catch up: {}", request_.binary, result.error().message);
     log_error("event=upgrade_failed build={:?} reason={:?}", build.id, failure);
-    if (readable && build.id != runtime_.get_config().options.build_id)
+    if (build.id != runtime_.get_config().options.build_id)
       failed_build_ = FailedBuild{build, failure};
     if (const Result<> fallback = return_to_own_binary(); !fallback && !stop_successor()) {
       return make_error(fallback.error().code, "{}; the previous binary failed too: {}", failure,
@@ -103,20 +94,6 @@ class Upgrade {
     return {};
   }
 
-  // Repeats the preflight while an older release refuses the overflow files.
-  Result<> wait_for_preflight() {
-    const MonotonicTime deadline =
-        get_current_time() + std::chrono::milliseconds(request_.permit_timeout_ms);
-    while (true) {
-      Result<> result = start_successor(request_.binary);
-      if (result || !is_overflow_error(result.error()) || get_current_time() >= deadline)
-        return result;
-      report_progress("waiting to repeat the preflight: " + result.error().message);
-      TRY(check_not_cancelled(1s));
-      runtime_.reload_certificates(process_.signals.take_reload_request());
-    }
-  }
-
   // Neither the command nor the waiting successor sends anything, so input means that it has ended.
   Result<> check_not_cancelled(Duration wait_time = {}) {
     const int successor = successor_ ? successor_->get_channel().get_descriptor() : -1;
@@ -131,21 +108,10 @@ class Upgrade {
     return {};
   }
 
-  Result<> check_successor_reads_files() const {
-    return check_overflow_files(runtime_.get_config().options, successor_->get_hello().build);
-  }
-
-  // Returns the obstacle, if there is one.
-  Result<std::optional<std::string>> request_permit() {
-    if (const Result<> checked = check_successor_reads_files(); !checked)
-      return checked.error().message;
-    return permit_.request_permit(successor_->get_hello());
-  }
-
   Result<> wait_for_permit() {
     const MonotonicTime deadline =
         get_current_time() + std::chrono::milliseconds(request_.permit_timeout_ms);
-    while (const auto obstacle = TRY(request_permit())) {
+    while (const auto obstacle = TRY(permit_.request_permit(successor_->get_hello()))) {
       if (get_current_time() >= deadline) {
         return make_error(ErrorCode::kTimeout, "no restart permit was granted in time: {}",
                           *obstacle);

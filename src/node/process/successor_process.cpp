@@ -8,7 +8,6 @@
 
 #include <array>
 #include <thread>
-#include "node/process/overflow_check.h"
 
 namespace vrlog::node {
 namespace {
@@ -75,7 +74,6 @@ Result<std::unique_ptr<SuccessorProcess>> SuccessorProcess::start_process(
   auto successor = std::make_unique<SuccessorProcess>(process, std::move(channel), signals);
   if (Result<> result = successor->run_preflight(request); !result) {
     const Error error = successor->explain_error(result.error());
-    if (is_overflow_error(error)) return make_overflow_error(successor->get_hello().build);
     return make_error(error.code, "{} failed its preflight, and nothing has changed: {}", binary,
                       error.message);
   }
@@ -85,7 +83,7 @@ Result<std::unique_ptr<SuccessorProcess>> SuccessorProcess::start_process(
 SuccessorProcess::~SuccessorProcess() { wait_for_exit({}); }
 
 Result<> SuccessorProcess::run_preflight(const PreflightRequest& request) {
-  hello_ = TRY(channel_.negotiate_version());
+  hello_ = TRY(channel_.negotiate_takeover());
   // A process that has already exited has sent its reason.
   static_cast<void>(channel_.send_message(request));
   return wait_for_step(TakeoverStep::kPreflightPassed, get_current_time() + kPreflightTimeout);

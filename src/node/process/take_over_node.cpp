@@ -1,10 +1,8 @@
-#include "format/features.h"
 #include "node/process/connection_transfer.h"
 #include "node/process/node_process.h"
 #include "node/process/preflight.h"
 #include "node/process/restart_permit.h"
 #include "node/process/upgrade_socket.h"
-#include "storage/wal_overflow_file.h"
 
 namespace vrlog::node {
 namespace {
@@ -52,13 +50,7 @@ Result<> take_over_node(NodeProcess& process, Channel& predecessor) {
   const BootRequest request = TRY(receive_boot_request(process, predecessor));
   // The wait for a restart permit can have lasted a day.
   runtime.probe_disks();
-  if (has_feature(predecessor.get_version(), Feature::kWitness)) {
-    runtime.record_witnessing_predecessor();
-  } else if (request.must_catch_up) {
-    runtime.record_voting_predecessor();
-  }
-  // The predecessor can return to its own binary until it has received kCaughtUp.
-  runtime.set_overflow_suspended(!has_feature(predecessor.get_version(), Feature::kWalOverflow));
+  runtime.record_predecessor();
 
   // From here on, this process serves the node even if the predecessor dies.
   TRY(runtime.boot_node());
@@ -87,7 +79,6 @@ Result<> take_over_node(NodeProcess& process, Channel& predecessor) {
   publish_binary(runtime.get_config());
   release_permit(runtime, request.failed_build);
   static_cast<void>(predecessor.send_message(StepReport{TakeoverStep::kCaughtUp}));
-  runtime.set_overflow_suspended(false);
   return {};
 }
 

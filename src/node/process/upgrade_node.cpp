@@ -3,13 +3,10 @@
 #include <filesystem>
 #include <thread>
 
-#include "format/features.h"
 #include "io/linux/linux_event_loop.h"
 #include "node/config/stored_settings.h"
-#include "node/process/overflow_check.h"
 #include "node/process/successor_process.h"
 #include "node/process/upgrade_socket.h"
-#include "node/process/witness_directory.h"
 
 namespace vrlog::node {
 namespace {
@@ -62,9 +59,6 @@ Result<UpgradeOutcome> switch_stopped_node(const ConfigSource& source, const Nod
                                  .socket_name = TRY(make_upgrade_socket_name(config.options))};
   const ChannelHello hello =
       TRY(SuccessorProcess::start_process(binary, source, request, nullptr))->get_hello();
-  TRY(check_overflow_files(config.options, hello.build));
-  if (!has_feature(hello.versions.max, Feature::kWitness))
-    discard_unused_witnesses(choose_data_directory(config.options));
   if (config.binary_link.empty()) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the node is down and has no binary_link to change; {} passed its preflight, "

@@ -77,10 +77,7 @@ class FaultCluster(Cluster):
             list(executor.map(self.start_node, node_ids))
 
     def verify_replicas(self) -> None:
-        """Asks the last node, which runs the current build in a cluster of mixed releases.
-
-        Before 1.2.1, the comparing node could report a damaged segment as different records.
-        """
+        """Asks the last node, which runs the current build in a cluster of mixed releases."""
         self.run_admin("cluster", "verify", node_id=self.node_ids[-1])
 
     def is_recovered(self) -> bool:

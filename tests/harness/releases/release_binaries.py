@@ -12,9 +12,19 @@ RELEASES = tomllib.loads((SOURCE_DIRECTORY / "releases.toml").read_text()).get("
 
 
 def get_binary(version: str, patch: str | None = None) -> Path:
-    """patch names a file in patches/<version>/. `make test` builds all of them."""
+    """patch names a file in patches/<version>/."""
     directory = (SOURCE_DIRECTORY / "build/releases" / version).resolve()
     return directory / (f"vrlog-{patch}" if patch else "vrlog")
+
+
+# The only release that `make test` builds, with its patches, and its highest format version.
+PREVIOUS_VERSION = "1.5.0"
+PREVIOUS_FORMAT = 7
+PREVIOUS_RELEASE = get_binary(PREVIOUS_VERSION)
+
+
+def get_defective_build(patch: str) -> Path:
+    return get_binary(PREVIOUS_VERSION, patch)
 
 
 def get_newest_format() -> int:

@@ -3,12 +3,10 @@
 import hashlib
 
 from harness.commands import wait_until
-from harness.releases.release_binaries import get_binary
 
 TOPIC = "events"
 PARTITION_COUNT = 3
 REFUSED = 78
-RELEASE_1_0, RELEASE_1_1, RELEASE_1_2 = map(get_binary, ("1.0.0", "1.1.0", "1.2.0"))
 
 
 def hash_directory(directory):

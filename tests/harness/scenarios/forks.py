@@ -2,12 +2,11 @@
 
 import signal
 
-from harness.commands import SOURCE_DIRECTORY, VRLOG, run_command, wait_until
+from harness.commands import VRLOG, run_command, wait_until
 from harness.faults import node_faults
 from harness.faults.backups import Backup
 from harness.reboot import clear_machine_memory
 
-PREVIOUS_RELEASE = SOURCE_DIRECTORY / "build/releases/1.2.4/vrlog"
 SHARED = ["shared 0", "shared 1"]
 LOST = ["lost 0", "lost 1", "lost 2"]
 NEW = [f"new {index}" for index in range(6)]

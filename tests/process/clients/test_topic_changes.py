@@ -26,7 +26,7 @@ def test_consumer_reads_recreated_topic_from_its_start(cluster, start_driver, pr
         wait_until(lambda: consumer.get_records() == records, "the records of each topic")
 
     leader_epoch = cluster.list_partitions("trucks")[0]["leader_epoch"]
-    cluster.run_admin("upgrade", "revert")
+    cluster.run_admin("upgrade", "revert", "--format-version", 6)
     assert cluster.list_partitions("trucks")[0]["leader_epoch"] >= leader_epoch
 
 

@@ -4,7 +4,7 @@ import pytest
 
 from harness.commands import VRLOG
 from harness.mirroring import run_mirror
-from harness.releases.release_binaries import get_binary
+from harness.releases.release_binaries import PREVIOUS_RELEASE
 from harness.scenarios.appends import append_values
 from harness.scenarios.formats import restart_with_binary, revert_to_format
 from harness.scenarios.leader_epochs import FENCED_LEADER_EPOCH
@@ -53,27 +53,12 @@ def test_purged_name_survives_a_rollback(cluster, connect_client):
     deleted_epoch = fetch_first_epoch(connect_client(cluster, 1))
     cluster.run_admin(*PURGE)
     revert_to_format(cluster, 6)
-    restart_with_binary(cluster, get_binary("1.4.0"))
+    restart_with_binary(cluster, PREVIOUS_RELEASE)
     cluster.create_topic("other", 1, 1)
     restart_with_binary(cluster, VRLOG)
     cluster.run_admin("upgrade", "finalize")
     recreate_topic(cluster)
     assert send_late_commit(connect_client(cluster, 1), deleted_epoch) == FENCED_LEADER_EPOCH
-
-
-def test_undelete_detects_a_purged_topic_that_the_older_release_deleted(cluster, connect_client):
-    revert_to_format(cluster, 6)
-    restart_with_binary(cluster, get_binary("1.4.0"))
-    cluster.run_admin(*DELETE)
-    [original] = cluster.query_admin("topic", "list", "--deleted")["topics"]
-    recreate_topic(cluster)
-    cluster.run_admin(*DELETE)
-    restart_with_binary(cluster, VRLOG)
-    [successor] = [topic for topic in cluster.query_admin("topic", "list", "--deleted")["topics"]
-                   if topic["deleted_name"] != original["deleted_name"]]
-    cluster.run_admin("topic", "delete", successor["deleted_name"], "--purge")
-    refusal = cluster.run_admin("topic", "undelete", "events", expected_status=1).stderr
-    assert "another topic may have had the name" in refusal
 
 
 def test_unused_name_accepts_the_epoch_of_another_cluster(cluster, connect_client):

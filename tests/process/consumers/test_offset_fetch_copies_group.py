@@ -30,7 +30,7 @@ def test_small_offset_fetches_of_large_group_take_little_memory(start_fault_clus
     assert measure_growth_mib(start_fault_cluster(1, PARTITION_COUNT, 1), connect_client) < 20
 
 
-@pytest.mark.known_bug(431, is_race=True)
+@pytest.mark.known_bug(431)
 def test_offset_fetches_at_format_6_take_little_memory(start_fault_cluster, connect_client):
     cluster = start_fault_cluster(1, PARTITION_COUNT, 1)
     cluster.run_admin("upgrade", "revert", "--format-version", 6)

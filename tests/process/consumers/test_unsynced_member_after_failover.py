@@ -20,7 +20,7 @@ UNKNOWN_MEMBER_ID = 25
 
 
 @pytest.mark.parametrize("format_version, do_all_sync", [
-    pytest.param(6, False, marks=pytest.mark.known_bug(409, is_race=True)), (7, False), (7, True)])
+    pytest.param(6, False, marks=pytest.mark.known_bug(409)), (7, False), (7, True)])
 def test_member_without_sync_is_removed_after_failover(
         start_fault_cluster, connect_client, format_version, do_all_sync):
     def form_group():

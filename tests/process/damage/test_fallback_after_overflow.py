@@ -1,4 +1,4 @@
-"""A successor writes no overflow file while the node can still return to 1.4.0."""
+"""A node can return to the previous release after its successor has stalled entries."""
 
 import contextlib
 import os
@@ -10,8 +10,7 @@ import pytest
 
 from harness.commands import VRLOG, wait_until
 from harness.faults import network
-from harness.faults.node_client import NodeClient
-from harness.releases.release_binaries import get_binary
+from harness.releases.release_binaries import PREVIOUS_RELEASE
 from harness.scenarios.stalled_groups import (LARGE_BATCH, SETTINGS, count_uncommitted_entries,
                                               create_assigned_topic, stall_partitions,
                                               wait_for_append)
@@ -22,7 +21,7 @@ pytestmark = pytest.mark.bug(477)
 
 
 def start_old_cluster(start_fault_cluster):
-    cluster = start_fault_cluster(5, 1, failure_timeout="2s", binary=get_binary("1.4.0"),
+    cluster = start_fault_cluster(5, 1, failure_timeout="2s", binary=PREVIOUS_RELEASE,
                                   **SETTINGS)
     create_assigned_topic(cluster, "local", [[1]])
     return cluster
@@ -34,6 +33,11 @@ def stall_entries(cluster):
     with stall_partitions(cluster, [[2, 1, 3, 4, 5]] * 12, network.make_links([1, 2], [3, 4, 5])):
         wait_until(lambda: count_uncommitted_entries(cluster, 1) >= 4, "stalled entries")
         yield
+
+
+def append_and_check_overflow(cluster):
+    wait_for_append(cluster, 1, "local", LARGE_BATCH)
+    return "event=wal_overflowed" in cluster.read_log(1)
 
 
 def kill_traced_process(pid):
@@ -53,21 +57,15 @@ def test_node_returns_after_its_wal_has_stalled(start_fault_cluster):
     upgrade = start_upgrade(cluster, 1, binary, "--catch-up-timeout=100s")
     wait_until(lambda: cluster.get_pid(1) != predecessor_pid, "the successor")
     with stall_entries(cluster):
-        # The append waits for WAL space, which only an overflow file could free.
-        with contextlib.suppress(OSError), NodeClient(cluster, 1, timeout=2) as client:
-            client.append_batch(LARGE_BATCH, "local")
+        wait_until(lambda: append_and_check_overflow(cluster), "an overflow file")
         kill_traced_process(cluster.get_pid(1))
         assert "the node has returned to its previous binary" in upgrade.communicate(timeout=60)[0]
-    assert cluster.get_running_binary(1) == get_linked_binary(cluster, 1) == get_binary("1.4.0")
+    assert cluster.get_running_binary(1) == get_linked_binary(cluster, 1) == PREVIOUS_RELEASE
     wait_for_append(cluster, 1, "local")
 
 
 def test_successor_overflows_after_the_takeover(start_fault_cluster):
-    def append_and_check_overflow():
-        wait_for_append(cluster, 1, "local", LARGE_BATCH)
-        return "event=wal_overflowed" in cluster.read_log(1)
-
     cluster = start_old_cluster(start_fault_cluster)
     upgrade_node(cluster, 1, VRLOG)
     with stall_entries(cluster):
-        wait_until(append_and_check_overflow, "an overflow file")
+        wait_until(lambda: append_and_check_overflow(cluster), "an overflow file")

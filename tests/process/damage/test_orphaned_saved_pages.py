@@ -1,10 +1,9 @@
-"""The saved pages of segments that release 1.4.0 has expired are removed with the next segment."""
+"""The saved pages of expired segments, which release 1.4.0 leaves, are removed too."""
 
 import pytest
 
-from harness.commands import VRLOG, wait_until
+from harness.commands import wait_until
 from harness.filler import make_filler_lines
-from harness.releases.release_binaries import get_binary
 
 pytestmark = pytest.mark.bug(528)
 
@@ -17,18 +16,21 @@ def test_retention_removes_saved_pages_without_segment(start_cluster):
         cluster.produce_lines("events", make_filler_lines(3000, 107))
         return list_files("tail")
 
-    old_binary = get_binary("1.4.0")
-    cluster = start_cluster(3, "--binary", old_binary, checkpoint_interval="200ms")
+    cluster = start_cluster(3, checkpoint_interval="200ms")
     cluster.create_topic("events")
     topic_id = cluster.query_admin("topic", "describe", "events")["topic_id"]
-    cluster.run_dev("roll", "--binary", VRLOG, 1)
     wait_until(append_and_list_saved_pages, "a saved page")
-    cluster.run_dev("roll", "--binary", old_binary, 1)
+    cluster.run_dev("stop", 1)
+    saved_pages = {path: path.read_bytes() for path in list_files("tail")}
+    cluster.run_dev("start", 1)
     cluster.run_admin("topic", "alter", "events", "--config", "retention.ms=1000", "--force")
     wait_until(lambda: not list_files("segment"), "the deletion of all segments")
-    orphaned_paths = list_files("tail")
+    cluster.run_dev("stop", 1)
+    for path, content in saved_pages.items():
+        path.write_bytes(content)
+    orphaned_paths = set(saved_pages)
     assert orphaned_paths
 
-    cluster.run_dev("roll", "--binary", VRLOG, 1)
+    cluster.run_dev("start", 1)
     cluster.produce_lines("events", ["next"])
     wait_until(lambda: not orphaned_paths & list_files("tail"), "the deletion of the saved pages")

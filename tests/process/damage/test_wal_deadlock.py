@@ -6,7 +6,7 @@ import pytest
 
 from harness.commands import VRLOG, wait_until
 from harness.faults import network
-from harness.releases.release_binaries import get_binary
+from harness.releases.release_binaries import PREVIOUS_RELEASE
 from harness.scenarios.stalled_groups import (LARGE_BATCH, SETTINGS, count_uncommitted_entries,
                                               stall_partitions, wait_for_append)
 
@@ -27,10 +27,10 @@ def wait_for_uncommitted_entries(cluster, min_count):
                            for node_id in cluster.node_ids), f"uncommitted entries, {min_count=}")
 
 
-@pytest.mark.parametrize("release", [None, "1.4.0"])
+@pytest.mark.parametrize("release", [None, PREVIOUS_RELEASE], ids=["current", "previous"])
 def test_cluster_recovers_from_wals_full_of_uncommitted_entries(start_fault_cluster, release):
     cluster = start_fault_cluster(6, 1, rack_count=3, failure_timeout="2s",
-                                  binary=get_binary(release) if release else VRLOG, **SETTINGS)
+                                  binary=release or VRLOG, **SETTINGS)
     assignments = [make_assignment(primary, index) for index in range(4) for primary in range(1, 7)]
     links = [link for racks in itertools.combinations(RACKS, 2)
              for link in network.make_links(*racks)]

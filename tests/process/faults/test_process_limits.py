@@ -59,9 +59,9 @@ def test_node_waits_while_no_file_can_be_opened(start_fault_cluster):
     cluster.verify_replicas()
 
 
-def test_connection_limit_is_reported_at_the_previous_format(start_fault_cluster):
+def test_connection_limit_is_reported_at_format_6(start_fault_cluster):
     cluster = start_fault_cluster(1, 1, 1, max_connection_count=5)
-    cluster.run_admin("upgrade", "revert")
+    cluster.run_admin("upgrade", "revert", "--format-version", 6)
     with contextlib.ExitStack() as cleanup:
         open_idle_connections(cleanup, cluster.get_kafka_port(1), 20)
         wait_for_outage(cluster, 1, "max_connection_count")

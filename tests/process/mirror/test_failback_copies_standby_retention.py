@@ -4,9 +4,8 @@ import pytest
 
 from harness.commands import VRLOG, wait_until
 from harness.mirroring import TOPIC, Follower, run_mirror
-from harness.releases.release_binaries import get_binary
+from harness.releases.release_binaries import PREVIOUS_RELEASE
 from harness.scenarios.formats import restart_with_binary, revert_to_format
-from harness.symptoms import check_symptom
 
 pytestmark = pytest.mark.bug(162)
 
@@ -98,8 +97,8 @@ def switch_primary(source, target, *mirror_arguments):
     target.run_admin("topic", "promote", TOPIC)
 
 
-def test_promotion_under_older_release_ends_the_copying_of_shorter_limits(start_cluster):
-    original = start_cluster(1, "--binary", get_binary("1.4.0"))
+def test_promotion_under_previous_release_ends_the_copying_of_shorter_limits(start_cluster):
+    original = start_cluster(1, "--binary", PREVIOUS_RELEASE)
     standby = start_cluster(1, record_deletion_delay="0s")
     original.create_topic(TOPIC, 1, 1, {"retention.ms": LONG_LIMIT})
     original.produce_lines(TOPIC, ["a"])
@@ -112,18 +111,15 @@ def test_promotion_under_older_release_ends_the_copying_of_shorter_limits(start_
     assert "the lower retention.ms is not copied" in notices
 
 
-@pytest.mark.known_bug(162)
 def test_promotion_during_a_rollback_ends_the_copying_of_shorter_limits(start_cluster):
     original, standby = fail_over(start_cluster)
     revert_to_format(original, 6)
     standby.run_admin("topic", "demote", TOPIC)
     run_mirror(standby, original)
-    restart_with_binary(original, get_binary("1.4.0"))
+    restart_with_binary(original, PREVIOUS_RELEASE)
     original.run_admin("topic", "promote", TOPIC)
     switch_primary(original, standby, f"--config=retention.ms={SHORT_LIMIT}")
     restart_with_binary(original, VRLOG)
     wait_for_enforced_limits(standby)
     run_mirror(standby, original)
-    limit = read_limit(original)
-    with check_symptom():
-        assert limit == LONG_LIMIT
+    assert read_limit(original) == LONG_LIMIT

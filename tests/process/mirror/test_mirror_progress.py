@@ -12,7 +12,7 @@ from harness.mirroring import (API_VERSION, TOPIC, Follower, commit_offsets, get
                                make_lines, make_mirror_command, open_consumer, read_commits,
                                read_values, run_mirror)
 from harness.mock_kafka import EARLIEST_TIMESTAMP, MockLog
-from harness.releases.release_binaries import get_binary
+from harness.releases.release_binaries import PREVIOUS_FORMAT, PREVIOUS_RELEASE
 from kafka import KafkaProducer, OffsetAndMetadata, TopicPartition
 
 
@@ -26,7 +26,16 @@ def delete_records(cluster, end_offset):
 
 
 def run_released_mirror(source, target, *arguments):
-    run_command(get_binary("1.4.0"), *make_mirror_command(source, target, *arguments)[1:])
+    run_command(PREVIOUS_RELEASE, *make_mirror_command(source, target, *arguments)[1:])
+
+
+def run_interrupted_mirror(source, target):
+    """Like a mirror that is killed after an append, it leaves the stored progress behind."""
+    partition = TopicPartition(TOPIC, 0)
+    with open_consumer(target, group_id="vrlog-mirror") as consumer:
+        progress = consumer.committed(partition, metadata=True)
+        run_mirror(source, target)
+        consumer.commit({partition: progress})
 
 
 def replace_handler(kafka, old_handler, new_handler):
@@ -101,14 +110,13 @@ def test_failback_without_common_record_needs_stored_progress(source, target, em
         assert active.consume_lines(TOPIC, "--from", 10) == make_lines("second", 10)
 
 
-@pytest.mark.parametrize("promoting_binary", [VRLOG, get_binary("1.4.0")], ids=["current", "1.4.0"])
+@pytest.mark.parametrize("promoting_binary", [VRLOG, PREVIOUS_RELEASE], ids=["current", "previous"])
 def test_stored_progress_covers_only_verified_appends(kafka, target, promoting_binary):
-    target.run_admin("upgrade", "revert", "--format-version", 6)
+    target.run_admin("upgrade", "revert", "--format-version", PREVIOUS_FORMAT)
     kafka.topics[TOPIC] = [log := create_log([b"a"])]
     run_mirror(kafka, target)
-    # Like a mirror that is killed after an append, 1.4.0 leaves the stored progress behind.
     log.append_values([b"b"])
-    run_released_mirror(kafka, target)
+    run_interrupted_mirror(kafka, target)
     run_mirror(kafka, target)
     delete_records(target, 2)
     log.append_values([b"c"])
@@ -128,11 +136,10 @@ def test_stored_progress_covers_only_verified_appends(kafka, target, promoting_b
 
 
 def test_refuses_target_whose_unverified_append_was_deleted(kafka, target):
-    target.run_admin("upgrade", "revert", "--format-version", 6)
     kafka.topics[TOPIC] = [log := create_log([b"a"])]
     run_mirror(kafka, target)
     log.append_values([b"b"])
-    run_released_mirror(kafka, target)
+    run_interrupted_mirror(kafka, target)
     delete_records(target, 2)
     log.append_values([b"c"])
     kafka.settings, kafka.commits = {"retention.ms": "1"}, {"billing": {0: 1}}

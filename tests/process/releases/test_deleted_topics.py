@@ -1,12 +1,14 @@
-"""A deleted topic stays restorable across a rollback to a release without `topic undelete`."""
+"""A deleted topic stays restorable across a revert and a rollback."""
+
+import pytest
 
 from harness.commands import VRLOG
-from harness.releases.release_binaries import get_binary
+from harness.releases.release_binaries import PREVIOUS_FORMAT, PREVIOUS_RELEASE
 
 
-def test_deleted_topic_survives_a_rollback(start_release):
-    previous_release = get_binary("1.2.4").resolve()
-    cluster = start_release(previous_release)
+@pytest.mark.parametrize("format_version", [3, PREVIOUS_FORMAT])
+def test_deleted_topic_survives_a_rollback(start_release, format_version):
+    cluster = start_release(PREVIOUS_RELEASE, format_version=format_version)
     for name in ("kept", "purged"):
         cluster.create_topic(name)
         cluster.produce_lines(name, ["old"])
@@ -16,22 +18,20 @@ def test_deleted_topic_survives_a_rollback(start_release):
     deleted_names = {topic["name"]: topic["deleted_name"]
                      for topic in cluster.query_admin("topic", "list", "--deleted")["topics"]}
 
-    cluster.roll_nodes(previous_release)
-    cluster.run_admin("topic", "delete", deleted_names["purged"])
-    assert "purged" not in cluster.run_admin("topic", "list").stdout
+    cluster.roll_nodes(PREVIOUS_RELEASE)
+    cluster.run_admin("topic", "delete", deleted_names["purged"], "--purge")
+    assert "purged" not in cluster.run_admin("topic", "list", "--deleted").stdout
     cluster.create_topic("kept")
     assert cluster.consume_lines("kept") == []
 
     cluster.roll_nodes(VRLOG)
-    # The purged topic could have had that name.
-    cluster.run_admin("topic", "undelete", "kept", "--as=restored", expected_status=1)
-    cluster.run_admin("topic", "undelete", "kept", "--as=restored", "--force")
+    cluster.run_admin("topic", "undelete", "kept", "--as=restored")
     assert cluster.consume_lines("restored") == ["old"]
     cluster.finish_and_verify()
 
 
 def test_recreated_topic_keeps_its_leader_epoch_through_a_rollback(start_release):
-    cluster = start_release(get_binary("1.3.0"))
+    cluster = start_release(PREVIOUS_RELEASE, format_version=4)
     cluster.roll_nodes(VRLOG)
     cluster.create_topic("recreated")
     cluster.run_admin("topic", "delete", "recreated", "--purge")
@@ -40,7 +40,7 @@ def test_recreated_topic_keeps_its_leader_epoch_through_a_rollback(start_release
     raised_epoch = cluster.list_partitions("recreated")[0]["leader_epoch"]
 
     cluster.run_admin("upgrade", "revert", "--format-version=3")
-    cluster.roll_nodes(get_binary("1.2.4").resolve())
+    cluster.roll_nodes(PREVIOUS_RELEASE)
     assert cluster.list_partitions("recreated")[0]["leader_epoch"] > max(raised_epoch, 100)
     cluster.produce_lines("recreated", ["second"], "--partition=0")
     assert cluster.consume_lines("recreated") == ["first", "second"]

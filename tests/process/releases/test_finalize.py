@@ -7,22 +7,23 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.commands import VRLOG, run_command
-from harness.releases.release_cluster import REFUSED, RELEASE_1_0, RELEASE_1_1, RELEASE_1_2, TOPIC
+from harness.releases.release_binaries import PREVIOUS_FORMAT, PREVIOUS_RELEASE, get_newest_format
+from harness.releases.release_cluster import REFUSED, TOPIC
 
 
 def test_old_or_dead_node_blocks_finalize(start_release):
-    cluster = start_release(RELEASE_1_0, 4)
+    cluster = start_release(PREVIOUS_RELEASE, 4)
     cluster.create_topic("lines")
     cluster.move_partition(0, [4, 2, 3], "lines")
     cluster.produce_lines("lines", ["deleted", "kept"])
-    cluster.roll_nodes(RELEASE_1_1, 1, 2, 3)
-    assert 'node 4 runs release "1.0.0"' in cluster.expect_refused_change("finalize")
+    cluster.roll_nodes(VRLOG, 1, 2, 3)
+    assert 'node 4 runs release "1.5.0"' in cluster.expect_refused_change("finalize")
     cluster.kill_node(4)
     assert "node 4 is down" in cluster.expect_refused_change("finalize")
-    assert cluster.get_upgrade_status()["format_floor"] == 1
+    assert cluster.get_upgrade_status()["format_floor"] == PREVIOUS_FORMAT
 
     cluster.run_admin("node", "decommission", 4)
-    cluster.change_format("finalize", 2)
+    cluster.change_format("finalize", get_newest_format())
     cluster.delete_records("lines", 1)
     cluster.run_dev("kill", 1, 2, 3)
     cluster.start_nodes(1, 2, 3)
@@ -30,15 +31,27 @@ def test_old_or_dead_node_blocks_finalize(start_release):
     cluster.finish_and_verify()
 
 
+def test_chosen_topic_ends_the_rollback_until_its_revert(start_release):
+    cluster = start_release(PREVIOUS_RELEASE)
+    cluster.roll_nodes(VRLOG)
+    assert cluster.get_upgrade_status()["rollback_releases"] == ["1.5.0", "1.6.0"]
+    cluster.change_format("finalize", get_newest_format(), "--topic", TOPIC)
+    assert cluster.get_upgrade_status()["rollback_releases"] == ["1.6.0"]
+    assert "upgrade revert" in cluster.expect_refused_roll(PREVIOUS_RELEASE, 1)
+    cluster.change_format("revert", PREVIOUS_FORMAT, "--topic", TOPIC)
+    cluster.roll_nodes(PREVIOUS_RELEASE)
+    cluster.finish_and_verify()
+
+
 def test_chosen_topic_goes_first_and_back(start_release):
-    cluster = start_release(RELEASE_1_0)
+    cluster = start_release(PREVIOUS_RELEASE, format_version=1)
     cluster.create_topic("other")
     cluster.produce_lines("other", ["kept"])
-    cluster.roll_nodes(RELEASE_1_1)
-    cluster.change_format("finalize", 2, "--topic", TOPIC)
+    cluster.roll_nodes(VRLOG)
+    cluster.change_format("finalize", 2, "--format-version=2", "--topic", TOPIC)
     assert cluster.get_replicas(1, "other")[0]["format_version"] == 1
     assert "upgrade finalize" in cluster.delete_records("other", 1, expected_status=1).stderr
-    assert "1.0.0" not in cluster.get_upgrade_status()["rollback_releases"]
+    assert cluster.get_upgrade_status()["rollback_releases"] == ["1.5.0", "1.6.0"]
 
     cluster.wait_for_appends()
     cluster.run_dev("stop", 3)
@@ -49,7 +62,7 @@ def test_chosen_topic_goes_first_and_back(start_release):
     cluster.start_nodes(3)
 
     cluster.change_format("revert", 1, "--topic", TOPIC)
-    cluster.roll_nodes(RELEASE_1_0)
+    cluster.roll_nodes(PREVIOUS_RELEASE)
     cluster.finish_and_verify()
 
 
@@ -57,9 +70,9 @@ def test_chosen_topic_goes_first_and_back(start_release):
 def test_rollback_that_races_with_finalize_strands_no_group(start_release, has_permit):
     def roll_back():
         if has_permit:
-            return cluster.run_dev("roll", "--binary", RELEASE_1_0, 3, expected_status=None)
+            return cluster.run_dev("roll", "--binary", PREVIOUS_RELEASE, 3, expected_status=None)
         cluster.run_dev("kill", 3)
-        return cluster.run_dev("start", "--binary", RELEASE_1_0, 3, expected_status=None)
+        return cluster.run_dev("start", "--binary", PREVIOUS_RELEASE, 3, expected_status=None)
 
     def finalize_format():
         return cluster.run_admin("upgrade", "finalize", expected_status=None)
@@ -68,28 +81,26 @@ def test_rollback_that_races_with_finalize_strands_no_group(start_release, has_p
         time.sleep(max(delay, 0))
         return action().returncode
 
-    cluster = start_release(RELEASE_1_0)
-    cluster.roll_nodes(RELEASE_1_1)
+    cluster = start_release(PREVIOUS_RELEASE)
+    cluster.roll_nodes(VRLOG)
     for delay in (-0.2, -0.03, 0, 0.01, 0.03, 0.2):
         with ThreadPoolExecutor() as executor:
             finalize = executor.submit(run_after, -delay, finalize_format)
             rollback_status = run_after(delay, roll_back)
             assert rollback_status in (0, 1 if has_permit else REFUSED)
-            cluster.run_dev("start", "--binary", RELEASE_1_1, 3)
+            cluster.run_dev("start", "--binary", VRLOG, 3)
         cluster.wait_until_settled()
         cluster.wait_for_appends()
         if rollback_status == 0:
             assert finalize.result() != 0
-            cluster.roll_nodes(RELEASE_1_1, 3)
-        cluster.change_format("revert", 1, "--format-version=1")
+            cluster.roll_nodes(VRLOG, 3)
+        cluster.change_format("revert", PREVIOUS_FORMAT, f"--format-version={PREVIOUS_FORMAT}")
     cluster.finish_and_verify()
 
 
-def measure_stored_record_size(start_release, founder, binary, **load_flags):
-    cluster = start_release(founder, load_flags={
+def measure_stored_record_size(start_release, format_version, **load_flags):
+    cluster = start_release(VRLOG, format_version=format_version, load_flags={
         "rate": 2000, "max_batch": 1, "producers": 200, **load_flags})
-    if binary != founder:
-        cluster.roll_nodes(binary)
     cluster.wait_for_appends(3000)
     record_count = cluster.finish_and_verify()["acknowledged_count"]
     cluster.run_dev("stop", 1)
@@ -98,18 +109,17 @@ def measure_stored_record_size(start_release, founder, binary, **load_flags):
 
 
 # Format 6 may compress all but the 80 random bytes of a value.
-@pytest.mark.parametrize("founder, binary, min_ratio", [
-    (RELEASE_1_2, RELEASE_1_2, 1), (RELEASE_1_2, VRLOG, 1), (VRLOG, VRLOG, 0.6)],
-    ids=["1.2.0", "this-build", "newest-format"])
-def test_compact_segments_add_at_most_15_percent_to_the_values(start_release, founder, binary,
+@pytest.mark.parametrize("format_version, min_ratio", [(3, 1), (None, 0.6)],
+                         ids=["format-3", "newest-format"])
+def test_compact_segments_add_at_most_15_percent_to_the_values(start_release, format_version,
                                                                min_ratio):
     value_size = 100
-    stored_size = measure_stored_record_size(start_release, founder, binary, record_size=value_size)
+    stored_size = measure_stored_record_size(start_release, format_version, record_size=value_size)
     assert min_ratio < stored_size / value_size <= 1.15
 
 
 def test_newest_format_stores_json_in_less_than_half_the_space(start_release):
     compact_size, compressed_size = (
-        measure_stored_record_size(start_release, binary, binary, payload="json")
-        for binary in (RELEASE_1_2, VRLOG))
+        measure_stored_record_size(start_release, format_version, payload="json")
+        for format_version in (3, None))
     assert 0 < compressed_size < compact_size / 2

@@ -8,14 +8,9 @@ import pytest
 from harness.commands import VRLOG, run_command
 from harness.releases.golden_corpus import (FIRST_RELEASES, SETTINGS, check_node, fill_node,
                                             get_golden_path, start_golden_node)
-from harness.releases.release_binaries import RELEASES, get_binary, get_newest_format, list_formats
+from harness.releases.release_binaries import PREVIOUS_RELEASE, get_newest_format
 
 for_each_released_format = pytest.mark.parametrize("version", sorted(FIRST_RELEASES))
-
-
-def list_binaries(version):
-    return [VRLOG] + [get_binary(release["version"])
-                      for release in RELEASES if version in list_formats(release)]
 
 
 @for_each_released_format
@@ -32,7 +27,7 @@ def test_released_schemas_are_unchanged(version):
 def test_every_type_has_equal_bytes_and_values_in_all_builds(version):
     samples = get_golden_path(version, "samples.txt").read_text()
     outputs = set()
-    for binary in list_binaries(version):
+    for binary in (VRLOG, PREVIOUS_RELEASE):
         assert run_command(binary, "format", "samples", version).stdout == samples, binary
         outputs.add(run_command(binary, "format", "decode", version, input_text=samples).stdout)
     assert [output.count("\n") for output in outputs] == [samples.count("\n")]
@@ -51,12 +46,11 @@ def test_this_build_serves_the_golden_directory(tmp_path, version):
 
 
 @for_each_released_format
-def test_release_serves_a_directory_of_this_build(start_cluster, version):
-    release = get_binary(FIRST_RELEASES[version])
-    cluster = start_cluster(1, "--binary", release, **SETTINGS)
+def test_previous_release_serves_a_directory_of_this_build(start_cluster, version):
+    cluster = start_cluster(1, "--binary", PREVIOUS_RELEASE, **SETTINGS)
     cluster.run_dev("roll", "--binary", VRLOG)
     fill_node(cluster, version)
-    cluster.run_dev("start", "--binary", release, 1)
+    cluster.run_dev("start", "--binary", PREVIOUS_RELEASE, 1)
     check_node(cluster, version)
 
 

@@ -11,7 +11,7 @@ from kafka.record.memory_records import MemoryRecordsBuilder
 
 from harness.commands import VRLOG, run_command
 from harness.kafka_requests import read_response, write_request
-from harness.releases.release_binaries import get_binary
+from harness.releases.release_binaries import PREVIOUS_RELEASE
 from harness.releases.release_cluster import TOPIC, ReleaseCluster
 
 # Tests use the small profile, whose limits are lower.
@@ -44,7 +44,8 @@ def has_values(cluster, expected_values):
 
 
 def test_large_batch_survives_crash_refill_mirror_and_rollback(start_cluster):
-    cluster = ReleaseCluster(start_cluster(3, "--binary", get_binary("1.3.0"), **SETTINGS), None)
+    cluster = ReleaseCluster(start_cluster(3, "--binary", PREVIOUS_RELEASE, **SETTINGS), None)
+    cluster.change_format("revert", 4, "--format-version=4")
     cluster.create_topic(TOPIC)
     cluster.roll_nodes(VRLOG)
     raise_limit = ["topic", "alter", TOPIC, "--config=max.message.bytes=10MiB"]
@@ -68,7 +69,7 @@ def test_large_batch_survives_crash_refill_mirror_and_rollback(start_cluster):
     cluster.run_admin("topic", "alter", TOPIC, "--config=max.message.bytes=8MiB")
     cluster.change_format("revert", 4)
     assert produce_through_backup(cluster, bytes(8_100_000)) == MessageSizeTooLargeError.errno
-    cluster.roll_nodes(get_binary("1.3.0"))
+    cluster.roll_nodes(PREVIOUS_RELEASE)
     cluster.wipe_node(2)
     cluster.start_nodes(2)
     assert has_values(cluster, values)

@@ -8,23 +8,23 @@ from harness.commands import VRLOG, VRLOG_BENCH, wait_until
 from harness.faults import damage
 from harness.faults.produce_connection import append_record
 from harness.releases.golden_corpus import consume_in_group
-from harness.releases.release_binaries import RELEASES, get_binary
-from harness.releases.release_cluster import PARTITION_COUNT, RELEASE_1_0, RELEASE_1_1, TOPIC
+from harness.releases.release_binaries import PREVIOUS_FORMAT, PREVIOUS_RELEASE, get_newest_format
+from harness.releases.release_cluster import PARTITION_COUNT, TOPIC
 
 
-@pytest.mark.parametrize("version", [release["version"] for release in RELEASES])
-def test_roll_to_this_build_and_back_causes_no_client_error(start_release, version):
-    cluster = start_release(get_binary(version), load_flags={
+@pytest.mark.parametrize("format_version", range(1, PREVIOUS_FORMAT + 1))
+def test_roll_to_this_build_and_back_causes_no_client_error(start_release, format_version):
+    cluster = start_release(PREVIOUS_RELEASE, format_version=format_version, load_flags={
         "binary": VRLOG_BENCH.with_name("vrlog-bench-rdkafka"), "producers": 1})
     cluster.roll_nodes(VRLOG)
-    assert version in cluster.get_upgrade_status()["rollback_releases"]
-    cluster.roll_nodes(get_binary(version))
+    assert "1.5.0" in cluster.get_upgrade_status()["rollback_releases"]
+    cluster.roll_nodes(PREVIOUS_RELEASE)
     total = cluster.finish_and_verify()
     assert (total["error_count"], total["retry_count"]) == (0, 0), total["errors"]
 
 
-def test_client_commands_work_with_oldest_release(start_cluster):
-    cluster = start_cluster(1, "--binary", RELEASE_1_0)
+def test_client_commands_work_with_the_previous_release(start_cluster):
+    cluster = start_cluster(1, "--binary", PREVIOUS_RELEASE)
     cluster.create_topic(TOPIC, 1, 1)
     cluster.produce_lines(TOPIC, ["value"])
     assert cluster.consume_lines(TOPIC) == ["value"]
@@ -32,10 +32,10 @@ def test_client_commands_work_with_oldest_release(start_cluster):
 
 
 @pytest.mark.parametrize("majority_binary, other_binary",
-                         [(RELEASE_1_0, RELEASE_1_1), (RELEASE_1_1, RELEASE_1_0)],
+                         [(PREVIOUS_RELEASE, VRLOG), (VRLOG, PREVIOUS_RELEASE)],
                          ids=["old-majority", "new-majority"])
 def test_failover_catch_up_and_refill(start_release, majority_binary, other_binary):
-    cluster = start_release(RELEASE_1_0, entry_cache_size="64KiB")
+    cluster = start_release(PREVIOUS_RELEASE, entry_cache_size="64KiB")
     cluster.roll_nodes(majority_binary)
     # With a new majority this is a rollback, whose peers keep running.
     cluster.roll_nodes(other_binary, 3)
@@ -49,23 +49,26 @@ def test_failover_catch_up_and_refill(start_release, majority_binary, other_bina
     assert "event=state_transfer_completed" in cluster.read_log(3)
     cluster.wipe_node(3)
     cluster.start_nodes(3, binary=other_binary)
-    cluster.roll_nodes(RELEASE_1_0)
+    cluster.roll_nodes(PREVIOUS_RELEASE)
     cluster.finish_and_verify()
 
 
-def test_every_operation_gives_the_same_state_under_each_primary(start_release):
-    cluster = start_release(RELEASE_1_0, digest_interval="200ms", checkpoint_interval="1s",
+@pytest.mark.parametrize("format_version", [1, PREVIOUS_FORMAT])
+def test_every_operation_gives_the_same_state_under_each_primary(start_release, format_version):
+    cluster = start_release(PREVIOUS_RELEASE, format_version=format_version,
+                            digest_interval="200ms", checkpoint_interval="1s",
                             consumer_group_partition_count=3)
     cluster.create_topic("lines")
     cluster.create_topic("expiring", config={"retention.ms": 1000})
-    cluster.roll_nodes(RELEASE_1_1, 2)
+    cluster.roll_nodes(VRLOG, 2)
     for node_ids in ([1, 2, 3], [2, 3, 1], [3, 1, 2]):
         name = f"name-{node_ids[0]}"
         for topic in ("lines", "expiring"):
             cluster.move_partition(0, node_ids, topic)
             cluster.produce_lines(topic, [name])
         assert consume_in_group(cluster, 1) == [name]
-        cluster.delete_records("lines", 1, "--timeout=1s", expected_status=1)
+        cluster.delete_records("lines", 1, "--timeout=1s" if format_version == 1 else "--json",
+                               expected_status=int(format_version == 1))
         cluster.create_topic(name)
         cluster.run_admin("topic", "create", name, expected_status=1)
         cluster.run_admin("topic", "alter", name, "--partitions=2", "--config=retention.ms=1d")
@@ -80,8 +83,8 @@ def test_every_operation_gives_the_same_state_under_each_primary(start_release):
     # The new release reads the old one's checkpoints, and the unfinished work in its WAL.
     cluster.produce_lines("lines", ["last"])
     cluster.run_dev("kill", 1, 2, 3)
-    cluster.start_nodes(1, 2, 3, binary=RELEASE_1_1)
-    cluster.change_format("finalize", 2)
+    cluster.start_nodes(1, 2, 3, binary=VRLOG)
+    cluster.change_format("finalize", get_newest_format())
     assert consume_in_group(cluster, 1) == ["last"]
     assert len(cluster.query_admin("user", "list")["users"]) == 3
     assert not any("event=digest_mismatch" in cluster.read_log(node) for node in cluster.node_ids)
@@ -89,7 +92,7 @@ def test_every_operation_gives_the_same_state_under_each_primary(start_release):
 
 
 def test_upgrade_by_refill_keeps_membership(start_release):
-    cluster = start_release(RELEASE_1_0, 4, entry_cache_size="64KiB")
+    cluster = start_release(PREVIOUS_RELEASE, 4, entry_cache_size="64KiB")
     cluster.move_partition(0, [1, 2, 4])
     cluster.run_admin("node", "decommission", 1)
     cluster.run_dev("kill", 1)
@@ -97,16 +100,15 @@ def test_upgrade_by_refill_keeps_membership(start_release):
     expected_members = cluster.list_members(TOPIC)
     for node_id in (2, 3, 4):
         cluster.wipe_node(node_id)
-        cluster.start_nodes(node_id, binary=RELEASE_1_1)
-    cluster.change_format("finalize", 2)
+        cluster.start_nodes(node_id, binary=VRLOG)
+    cluster.change_format("finalize", get_newest_format())
     assert cluster.list_members(TOPIC) == expected_members
     assert cluster.list_active_nodes() == [2, 3, 4]
     cluster.finish_and_verify()
 
 
-@pytest.mark.parametrize("damaged_binary", [VRLOG, get_binary("1.2.1")], ids=["current", "1.2.1"])
+@pytest.mark.parametrize("damaged_binary", [VRLOG, PREVIOUS_RELEASE], ids=["current", "previous"])
 def test_verify_waits_for_the_repair_of_scattered_damage(start_cluster, damaged_binary):
-    """Release 1.2.1 repairs about two segments a second, which outlasts verify's retry timeout."""
     segment_count = 50
     cluster = start_cluster(3, "--binary", damaged_binary, scrub_interval="1d")
     cluster.run_dev("roll", "--binary", VRLOG)
@@ -121,15 +123,3 @@ def test_verify_waits_for_the_repair_of_scattered_damage(start_cluster, damaged_
     result = cluster.query_admin("cluster", "verify", node_id=3)
     assert result["record_count"] == segment_count
     assert cluster.read_log(1).count("event=segment_damaged") >= segment_count
-
-
-def test_top_names_nodes_of_an_older_release(start_release):
-    def is_load_reported():
-        top = cluster.query_admin("top", node_id=1)
-        return top["topics"] and top["missing_nodes"] == [
-            {"node_id": 3, "reason": "release 1.2.4 reports no load"}]
-
-    cluster = start_release(get_binary("1.2.4"))
-    cluster.roll_nodes(VRLOG, 1, 2)
-    wait_until(is_load_reported, "the load of nodes 1 and 2")
-    assert "before 1.4.0" in cluster.run_admin("top", node_id=3, expected_status=1).stderr

@@ -8,7 +8,7 @@ import pytest
 
 from harness.commands import VRLOG, wait_until
 from harness.preload import preload_library
-from harness.releases.release_cluster import RELEASE_1_0, RELEASE_1_1, RELEASE_1_2
+from harness.releases.release_binaries import PREVIOUS_FORMAT, PREVIOUS_RELEASE
 
 
 @pytest.fixture
@@ -49,13 +49,14 @@ def restart_nodes(cluster):
 @pytest.mark.parametrize("node_id, pattern, first_write, stride", [
     (1, "node-?", 1, 1), (2, "*metadata*", 1, 1), (3, "*/checkpoint*", 1, 1),
     *((1 + index % 3, f"*/records-{index}", 1 + index, 4) for index in range(4))])
+@pytest.mark.parametrize("old_version", [1, PREVIOUS_FORMAT])
 def test_each_write_of_finalize_and_revert(trigger_path, start_release, node_id, pattern,
-                                           first_write, stride):
-    cluster = start_release(RELEASE_1_0, shard_count=1)
-    cluster.roll_nodes(RELEASE_1_1)
+                                           first_write, stride, old_version):
+    cluster = start_release(PREVIOUS_RELEASE, format_version=old_version, shard_count=1)
+    cluster.roll_nodes(VRLOG)
     for write_count in itertools.count(first_write, stride):
         cut_count = 0
-        for command, version in (("finalize", 2), ("revert", 1)):
+        for command, version in (("finalize", old_version + 1), ("revert", old_version)):
             option = f"--format-version={version}"
             arm_trigger(trigger_path, cluster, node_id, pattern, write_count)
             if run_until_power_loss(trigger_path, cluster, "upgrade", command, option):
@@ -65,14 +66,14 @@ def test_each_write_of_finalize_and_revert(trigger_path, start_release, node_id,
         if cut_count == 0:
             break
     assert write_count > first_write, f"no write matches pattern={pattern}"
-    cluster.roll_nodes(RELEASE_1_0)
+    cluster.roll_nodes(PREVIOUS_RELEASE)
     cluster.finish_and_verify()
 
 
-def test_cold_start_of_three_releases_after_torn_wal_writes(trigger_path, start_release):
-    cluster = start_release(RELEASE_1_0, wal_write_method="threads")
-    cluster.roll_nodes(RELEASE_1_1, 2)
-    cluster.roll_nodes(RELEASE_1_2, 3)
+def test_cold_start_of_three_builds_after_torn_writes(trigger_path, start_release, second_binary):
+    cluster = start_release(PREVIOUS_RELEASE, wal_write_method="threads")
+    cluster.roll_nodes(VRLOG, 2)
+    cluster.roll_nodes(second_binary, 3)
     for node_id in cluster.node_ids:
         arm_trigger(trigger_path, cluster, node_id, "*/wal", 20)
         wait_until(lambda: not trigger_path.exists(), "the power cut")

@@ -9,7 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.commands import VRLOG
-from harness.releases.release_binaries import RELEASES, get_binary, get_newest_format, list_formats
+from harness.releases.release_binaries import (PREVIOUS_FORMAT, PREVIOUS_RELEASE, get_newest_format,
+                                               list_formats)
 from harness.releases.release_cluster import PARTITION_COUNT
 
 FIRST_SEED, LAST_SEED = map(int, os.environ.get("VRLOG_PLAN_SEEDS", "1-6").split("-"))
@@ -17,9 +18,11 @@ STEP_COUNT = 8
 NODE_IDS = [1, 2, 3, 4]
 # By the first format version that writes them. The one before it also reads them.
 SEGMENT_LAYOUTS = {3: "compact segments", 6: "compressed segments"}
-BUILDS = [{**release, "binary": get_binary(release["version"])} for release in RELEASES]
-BUILDS.append({**RELEASES[-1], "version": "checkout", "binary": VRLOG,
-               "max_format_version": get_newest_format()})
+BUILDS = [{"version": version, "binary": binary, "min_format_version": 1,
+           "max_format_version": max_format_version}
+          for version, binary, max_format_version in (
+              ("previous", PREVIOUS_RELEASE, PREVIOUS_FORMAT),
+              ("checkout", VRLOG, get_newest_format()))]
 
 
 class Plan:
@@ -27,15 +30,21 @@ class Plan:
 
     def __init__(self, seed, start_release):
         self.random = random.Random(seed)
-        release = self.random.choice(BUILDS[:2])
+        release = BUILDS[0]
         self.releases = dict.fromkeys(NODE_IDS, release)
-        self.version = release["max_format_version"]
+        self.version = self.random.choice([1, 2, PREVIOUS_FORMAT, PREVIOUS_FORMAT])
         self.written_layouts = set()
         self.cluster = start_release(
-            release["binary"], len(NODE_IDS), load_flags={"rate": 200},
+            release["binary"], len(NODE_IDS), load_flags={"rate": 200}, format_version=self.version,
             shard_count=self.random.choice([1, 2]),
             entry_cache_size=self.random.choice(["64KiB", "2MiB"]),
             checkpoint_interval=self.random.choice(["1s", "60s"]))
+        self.record_written_layout()
+
+    def record_written_layout(self):
+        self.cluster.wait_for_appends(20)
+        self.written_layouts.add(
+            max((key for key in SEGMENT_LAYOUTS if key <= self.version), default=1))
 
     def run_step(self):
         can_finalize = self.get_common_version() > self.version
@@ -83,8 +92,7 @@ class Plan:
             self.cluster.wait_until_settled()
         self.cluster.change_format(command, version, option)
         self.version = version
-        self.cluster.wait_for_appends(20)
-        self.written_layouts.add(max((key for key in SEGMENT_LAYOUTS if key <= version), default=1))
+        self.record_written_layout()
 
     def finalize_format(self):
         self.change_format("finalize",

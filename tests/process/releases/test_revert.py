@@ -1,52 +1,68 @@
-"""`vrlog upgrade revert`, followed by a rollback to the binary that lacks the format."""
+"""`vrlog upgrade revert`, followed by a rollback to the previous release."""
 
 import re
 
 import pytest
 
 from harness.commands import VRLOG
-from harness.releases.release_binaries import get_binary
-from harness.releases.release_cluster import REFUSED, RELEASE_1_0, RELEASE_1_1, RELEASE_1_2
+from harness.releases.golden_corpus import consume_in_group
+from harness.releases.release_binaries import PREVIOUS_FORMAT, PREVIOUS_RELEASE, get_newest_format
+from harness.releases.release_cluster import REFUSED
 
 
 def list_compact_segments(cluster, node_id):
     return list(cluster.get_data_directory(node_id).rglob("*.2.segment"))
 
 
-def test_release_1_0_serves_what_format_2_wrote(start_release):
-    cluster = start_release(RELEASE_1_0)
-    cluster.roll_nodes(RELEASE_1_1)
-    cluster.change_format("finalize", 2)
+def test_previous_release_serves_what_the_newest_format_wrote(start_release):
+    cluster = start_release(PREVIOUS_RELEASE)
+    cluster.roll_nodes(VRLOG)
+    cluster.change_format("finalize", get_newest_format())
+    cluster.create_topic("lines")
+    cluster.produce_lines("lines", ["a", "b", "c"])
+    cluster.delete_records("lines", 1)
+    assert consume_in_group(cluster, 1) == ["b"]
+    assert "upgrade revert" in cluster.expect_refused_roll(PREVIOUS_RELEASE, 1)
+    cluster.change_format("revert", PREVIOUS_FORMAT)
+
+    # The peers of this refill still cache entries of the newest format.
+    cluster.wipe_node(3)
+    cluster.start_nodes(3, binary=PREVIOUS_RELEASE)
+    cluster.roll_nodes(PREVIOUS_RELEASE)
+    assert cluster.consume_lines("lines") == ["b", "c"]
+    assert consume_in_group(cluster, 1) == ["c"]
+    cluster.finish_and_verify()
+
+
+def test_partly_deleted_batch_blocks_the_revert_to_format_1(start_release):
+    cluster = start_release(VRLOG, format_version=1)
+    cluster.change_format("finalize", 2, "--format-version=2")
     cluster.create_topic("lines")
     cluster.produce_lines("lines", ["a", "b", "c"])
     cluster.produce_lines("lines", ["d"])
     cluster.delete_records("lines", 1)
     assert cluster.consume_lines("lines") == ["b", "c", "d"]
-    assert "upgrade revert" in cluster.expect_refused_roll(RELEASE_1_0, 1)
 
     reason = cluster.expect_refused_change("revert")
     assert "lines" in reason and "DeleteRecords" in reason and "offset=3" in reason
     cluster.delete_records("lines", 3)
     # A revert that preceded the primary's report of the deletion has begun, and now completes.
     cluster.change_format("revert", 1, *re.findall(r"--format-version=1", reason))
-    assert "1.0.0" in cluster.get_upgrade_status()["rollback_releases"]
 
     # The peers of this refill still cache entries of format 2.
     cluster.wipe_node(3)
-    cluster.start_nodes(3, binary=RELEASE_1_0)
-    cluster.roll_nodes(RELEASE_1_0)
+    cluster.start_nodes(3, binary=PREVIOUS_RELEASE)
+    cluster.roll_nodes(PREVIOUS_RELEASE)
     assert cluster.consume_lines("lines") == ["d"]
     cluster.finish_and_verify()
 
 
-def test_release_1_1_serves_refills_and_repairs_compact_segments(start_release):
-    cluster = start_release(RELEASE_1_1)
-    cluster.roll_nodes(RELEASE_1_2)
+def test_format_2_serves_refills_and_repairs_compact_segments(start_release):
+    cluster = start_release(VRLOG, format_version=2)
     assert not list_compact_segments(cluster, 1)
-    cluster.change_format("finalize", 3)
+    cluster.change_format("finalize", 3, "--format-version=3")
     cluster.wait_for_appends(1000)
     cluster.change_format("revert", 2)
-    cluster.roll_nodes(RELEASE_1_1)
     cluster.wipe_node(3)
     cluster.start_nodes(3)
     assert all(list_compact_segments(cluster, node_id) for node_id in cluster.node_ids)
@@ -59,11 +75,11 @@ def test_release_1_1_serves_refills_and_repairs_compact_segments(start_release):
     assert path.read_bytes() == content
 
 
-def test_skip_a_release_and_go_back_two(start_release):
-    cluster = start_release(RELEASE_1_0)
+def test_skip_a_format_and_go_back_two(start_release):
+    cluster = start_release(PREVIOUS_RELEASE, format_version=1)
     cluster.create_topic("lines")
-    cluster.roll_nodes(RELEASE_1_2)
-    cluster.run_admin("upgrade", "finalize", "--topic=lines")
+    cluster.roll_nodes(VRLOG)
+    cluster.run_admin("upgrade", "finalize", "--topic=lines", "--format-version=3")
     cluster.change_format("finalize", 2, "--format-version=2")
     cluster.produce_lines("lines", ["compact"])
     cluster.change_format("revert", 2)
@@ -72,31 +88,31 @@ def test_skip_a_release_and_go_back_two(start_release):
     assert "compact segments below offset=1" in cluster.expect_refused_change("revert")
     cluster.delete_records("lines", 1)
     cluster.change_format("revert", 1)
-    cluster.roll_nodes(RELEASE_1_0)
+    cluster.roll_nodes(PREVIOUS_RELEASE)
     assert cluster.consume_lines("lines") == ["plain"]
     cluster.finish_and_verify()
 
 
-@pytest.mark.parametrize("peer_binary", [RELEASE_1_0, RELEASE_1_1], ids=["old-peers", "new-peers"])
+@pytest.mark.parametrize("peer_binary", [PREVIOUS_RELEASE, VRLOG], ids=["old-peers", "new-peers"])
 def test_node_that_missed_the_revert_converts_on_return(start_release, peer_binary):
-    cluster = start_release(RELEASE_1_1)
+    cluster = start_release(VRLOG)
     cluster.wait_for_appends()
     cluster.kill_node(1)
-    assert cluster.change_format("revert", 1)["down_nodes"] == [1]
+    assert cluster.change_format("revert", PREVIOUS_FORMAT)["down_nodes"] == [1]
     cluster.run_dev("kill", 2, 3)
     cluster.run_dev("start", "--binary", peer_binary, 2, 3)
     cluster.wait_for_appends()
 
-    cluster.run_dev("start", "--binary", RELEASE_1_0, 1, expected_status=REFUSED)
-    cluster.start_nodes(1, binary=RELEASE_1_1)
-    assert cluster.change_format("revert", 1, "--format-version=1")["down_nodes"] == []
-    cluster.roll_nodes(RELEASE_1_0)
+    cluster.run_dev("start", "--binary", PREVIOUS_RELEASE, 1, expected_status=REFUSED)
+    cluster.start_nodes(1, binary=VRLOG)
+    option = f"--format-version={PREVIOUS_FORMAT}"
+    assert cluster.change_format("revert", PREVIOUS_FORMAT, option)["down_nodes"] == []
+    cluster.roll_nodes(PREVIOUS_RELEASE)
     cluster.finish_and_verify()
 
 
-def test_release_1_2_4_serves_the_records_that_checkpoints_carried(start_release):
-    old_binary = get_binary("1.2.4")
-    cluster = start_release(old_binary, shard_count=1)
+def test_format_3_serves_the_records_that_checkpoints_carried(start_release):
+    cluster = start_release(PREVIOUS_RELEASE, format_version=3, shard_count=1)
     cluster.create_topic("lines", 128)
     cluster.roll_nodes(VRLOG)
     cluster.change_format("finalize", 5, "--format-version=5")
@@ -112,6 +128,6 @@ def test_release_1_2_4_serves_the_records_that_checkpoints_carried(start_release
     cluster.change_format("revert", 4)
     cluster.change_format("revert", 3)
     assert not list(directory.glob("*/checkpoints/*"))
-    cluster.roll_nodes(old_binary)
+    cluster.roll_nodes(PREVIOUS_RELEASE)
     assert cluster.consume_lines("lines") == ["carried"]
     cluster.finish_and_verify()

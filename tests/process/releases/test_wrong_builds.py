@@ -2,12 +2,12 @@
 
 import pytest
 
-from harness.commands import run_command, wait_until
-from harness.releases.release_binaries import get_binary
-from harness.releases.release_cluster import (REFUSED, RELEASE_1_0, RELEASE_1_1, RELEASE_1_2,
-                                              hash_directory)
+from harness.commands import VRLOG, run_command, wait_until
+from harness.releases.release_binaries import (PREVIOUS_FORMAT, PREVIOUS_RELEASE,
+                                               get_defective_build, get_newest_format)
+from harness.releases.release_cluster import REFUSED, hash_directory
 
-TOO_NEW = get_binary("1.2.0", "without-format-1")
+TOO_NEW = get_defective_build("without-format-1")
 
 
 def expect_refused_start(cluster, binary, node_id):
@@ -21,27 +21,27 @@ def expect_refused_start(cluster, binary, node_id):
     return result.stderr
 
 
-@pytest.mark.parametrize("right_binary, wrong_binary, expected_texts", [
-    (RELEASE_1_1, RELEASE_1_0, ["[1, 1]", "upgrade revert"]),
-    (RELEASE_1_2, RELEASE_1_1, ["[1, 2]", "upgrade revert"]),
-    (RELEASE_1_0, TOO_NEW, ["[2, 3]", "release"]),
-    (RELEASE_1_0, get_binary("1.1.0", "unversioned-field"), ["fingerprint", "format version=1"]),
-], ids=["too-old-for-2", "too-old-for-3", "too-new", "unversioned-field"])
-def test_refusal_at_preflight_boot_and_join(start_release, right_binary, wrong_binary,
+@pytest.mark.parametrize("format_version, wrong_binary, expected_texts", [
+    (None, PREVIOUS_RELEASE, ["[1, 7]", "upgrade revert"]),
+    (1, TOO_NEW, ["[2, 7]", "release"]),
+    (PREVIOUS_FORMAT, get_defective_build("unversioned-field"),
+     ["fingerprint", "format version=1"]),
+], ids=["too-old", "too-new", "unversioned-field"])
+def test_refusal_at_preflight_boot_and_join(start_release, format_version, wrong_binary,
                                             expected_texts):
-    cluster = start_release(right_binary)
+    cluster = start_release(VRLOG, format_version=format_version)
     cluster.wait_until_settled()
     reasons = [cluster.expect_refused_roll(wrong_binary, 3)]
     cluster.run_dev("kill", 3)
     reasons.append(run_command(wrong_binary, "storage", "check", cluster.get_data_directory(3),
                                expected_status=REFUSED).stderr)
     reasons.append(expect_refused_start(cluster, wrong_binary, 3))
-    cluster.start_nodes(3, binary=right_binary)
+    cluster.start_nodes(3, binary=VRLOG)
 
     cluster.wipe_node(3)
     reasons.append(expect_refused_start(cluster, wrong_binary, 3))
     assert "event=replica_created" not in reasons[-1]
-    cluster.start_nodes(3, binary=right_binary)
+    cluster.start_nodes(3, binary=VRLOG)
     for reason in reasons:
         assert all(text in reason for text in expected_texts), reason
     assert not any("invalid_peer_frame" in cluster.read_log(node) for node in cluster.node_ids)
@@ -49,16 +49,16 @@ def test_refusal_at_preflight_boot_and_join(start_release, right_binary, wrong_b
 
 
 def test_release_that_needs_an_unfinalized_format(start_release):
-    cluster = start_release(RELEASE_1_0)
-    cluster.roll_nodes(RELEASE_1_1)
+    cluster = start_release(PREVIOUS_RELEASE, format_version=1)
+    cluster.roll_nodes(VRLOG)
     assert "not finalized" in cluster.run_admin("cluster", "status").stdout
     cluster.run_dev("stop", 3)
     assert "upgrade finalize" in expect_refused_start(cluster, TOO_NEW, 3)
-    cluster.start_nodes(3, binary=RELEASE_1_1)
+    cluster.start_nodes(3, binary=VRLOG)
     cluster.wipe_node(3)
     assert "upgrade finalize" in expect_refused_start(cluster, TOO_NEW, 3)
-    cluster.start_nodes(3, binary=RELEASE_1_1)
-    cluster.change_format("finalize", 2)
+    cluster.start_nodes(3, binary=VRLOG)
+    cluster.change_format("finalize", 2, "--format-version=2")
     cluster.roll_nodes(TOO_NEW)
     cluster.finish_and_verify()
 
@@ -77,15 +77,14 @@ def test_rollback_restores_state_that_a_build_derived_differently(start_release,
         return (status["control_primary"] == 1
                 and all(item["leader"] == item["replicas"][0] for item in partitions))
 
-    binary = get_binary("1.1.0", "divergent")
-    cluster = start_release(RELEASE_1_0)
+    binary = get_defective_build("divergent")
+    cluster = start_release(VRLOG, format_version=PREVIOUS_FORMAT)
     cluster.create_topic("lines")
     cluster.produce_lines("lines", ["line"])
     batch_size = wait_until(get_stored_size, "the size of one batch")
     # Restart permits would stop the build at its first node.
     cluster.run_dev("kill", *wrong_nodes)
     cluster.run_dev("start", "--binary", binary, *wrong_nodes)
-    # These releases forget a mismatch at each change of a primary (bug 531).
     wait_until(are_primaries_preferred, "the preferred primaries")
     cluster.produce_lines("lines", ["line"])
     wait_until(lambda: "lines" in str(list_mismatches()), "a digest mismatch")
@@ -94,13 +93,12 @@ def test_rollback_restores_state_that_a_build_derived_differently(start_release,
     assert "only a rollback" in result.stderr
     cluster.run_admin("cluster", "verify", expected_status=1)
 
-    cluster.roll_nodes(RELEASE_1_0, *wrong_nodes)
+    cluster.roll_nodes(VRLOG, *wrong_nodes)
     wait_until(lambda: not list_mismatches(), "equal digests")
     for node_ids in ([1, 2, 3], [2, 3, 1], [3, 1, 2]):
         cluster.move_partition(0, node_ids, "lines")
         assert get_stored_size() == 2 * batch_size
-    cluster.roll_nodes(RELEASE_1_1)
-    cluster.change_format("finalize", 2)
+    cluster.change_format("finalize", get_newest_format())
     cluster.finish_and_verify()
 
 
@@ -109,16 +107,16 @@ def test_crashing_release_is_rolled_back_without_a_control_quorum(start_release,
     def has_crashed(node_id):
         return cluster.run_admin("node", "status", node_id=node_id, expected_status=None).returncode
 
-    cluster = start_release(RELEASE_1_0, 6)
+    cluster = start_release(VRLOG, 6, format_version=PREVIOUS_FORMAT)
     control_nodes = cluster.query_admin("cluster", "status")["control_nodes"]
     # A control primary that crashes may not tell a node outside its group the topic.
     other_node = max(set(cluster.node_ids) - set(control_nodes))
     node_ids = control_nodes[:2] if crashes_primary else [*control_nodes[1:], other_node]
     assert len(control_nodes) == 3
-    cluster.roll_nodes(get_binary("1.1.0", "crashing"), *node_ids)
+    cluster.roll_nodes(get_defective_build("crashing"), *node_ids)
     cluster.wait_for_status(is_healthy=True, control_primary=control_nodes[0])
     cluster.run_admin("topic", "create", "crash", "--timeout=3s", expected_status=None)
     wait_until(lambda: all(map(has_crashed, node_ids)), f"nodes {node_ids} to crash")
     cluster.run_dev("start", *node_ids, expected_status=1)
-    cluster.roll_nodes(RELEASE_1_0, *node_ids)
+    cluster.roll_nodes(VRLOG, *node_ids)
     cluster.finish_and_verify()

@@ -4,11 +4,11 @@ import base64
 
 import pytest
 
-from harness.commands import VRLOG, wait_until
+from harness.commands import wait_until
 from harness.faults.damage import damage_directory
 from harness.faults.node_faults import stop_nodes
 from harness.scenarios.fork_reports import dump_archives
-from harness.scenarios.forks import LOST, PREVIOUS_RELEASE, SHARED, fork_history
+from harness.scenarios.forks import LOST, SHARED, fork_history
 from harness.scenarios.formats import revert_to_format
 
 pytestmark = pytest.mark.bug(115)
@@ -74,20 +74,3 @@ def test_control_fork_is_detected_after_restart_of_the_primary(start_fault_clust
     boot_fork_without_checkpoint(cluster, "stop", restarts_majority=True)
     check_archives(cluster)
     assert list(cluster.get_data_directory(2).glob("*/0-0.fork-*"))
-
-
-def test_state_is_archived_before_a_transfer_without_lineage(start_fault_cluster):
-    """That release sends no lineage, and its restart empties the cache of entries."""
-    cluster = start_fault_cluster(partition_count=1, cold_start_quorum="majority",
-                                  boot_wait="200ms", checkpoint_interval="200ms",
-                                  binary=PREVIOUS_RELEASE)
-    cluster.run_dev("stop", 2)
-    cluster.create_topic("later")
-    head = cluster.list_replicas(cluster.get_primary("__control"), "__control")[0]["applied_op"]
-    wait_until(lambda: all(cluster.list_replicas(node_id, "__control")[0]["checkpoint_op"] >= head
-                           for node_id in (1, 3)), "checkpoints")
-    with stop_nodes(cluster, [1, 3]):
-        pass
-    cluster.run_dev("start", "--binary", VRLOG, 2)
-    cluster.wait_until_recovered()
-    assert "events" in str(dump_archives(cluster, "0-0.unverified-*"))

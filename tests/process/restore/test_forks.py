@@ -9,8 +9,10 @@ import pytest
 from harness.admin_http import read_metrics
 from harness.commands import VRLOG, run_command, wait_until
 from harness.faults import node_faults
-from harness.scenarios.forks import (LOST, NEW, PREVIOUS_RELEASE, SHARED, append_batches,
-                                     fork_history, wait_for_fork_report)
+from harness.releases.release_binaries import PREVIOUS_RELEASE
+from harness.scenarios.forks import (LOST, NEW, SHARED, append_batches, fork_history,
+                                     wait_for_fork_report)
+from harness.scenarios.formats import revert_to_format
 
 
 @pytest.mark.parametrize("absence", ["kill", "pause"])
@@ -46,9 +48,10 @@ def test_operator_keeps_both_histories(start_fault_cluster, absence):
 
 
 def test_replica_keeps_its_records_beside_the_previous_release(start_fault_cluster):
-    """That release sends no lineage, and its restart empties the cache of entries."""
+    """The restart empties the cache of entries. Format 3 has no fork marker."""
     cluster = start_fault_cluster(partition_count=1, cold_start_quorum="majority",
                                   boot_wait="200ms", binary=PREVIOUS_RELEASE)
+    revert_to_format(cluster, 3)
     fork_history(cluster, "stop")
     with node_faults.stop_nodes(cluster, [1, 3]):
         pass
@@ -58,7 +61,6 @@ def test_replica_keeps_its_records_beside_the_previous_release(start_fault_clust
     wait_until(lambda: "event=format_levels_changed level=3 floor=4" in cluster.read_log(2),
                "the format floor")
     cluster.run_dev("kill", 2)
-    cluster.run_dev("start", "--binary", PREVIOUS_RELEASE, 2, expected_status=78)
     cluster.run_dev("start", "--binary", VRLOG, 2)
     wait_for_fork_report(cluster)
     salvage = ["partition", "salvage", "events", 0, "--to", "lost", "--bootstrap",

@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from harness.commands import SOURCE_DIRECTORY, wait_until
+from harness.commands import wait_until
 from harness.faults.old_disk_campaign import Scenario, generate_scenario, run_campaign
 
 SCENARIO = Scenario(restored_id=1, lagging_ids=[3], current_ids=[2])
@@ -17,10 +17,9 @@ def test_promises_hold_with_random_old_disks(tmp_path):
             campaign.run_scenario(scenario)
 
 
-def test_campaign_finds_the_reused_offsets_of_release_1_2_4(tmp_path):
-    binary = SOURCE_DIRECTORY / "build/releases/1.2.4/vrlog"
+def test_campaign_finds_the_reused_offsets_of_a_majority_cold_start(tmp_path):
     with (pytest.raises(AssertionError, match="find_reused_offsets"),
-          run_campaign(tmp_path / "campaign", binary=binary) as campaign,
+          run_campaign(tmp_path / "campaign", cold_start_quorum="majority") as campaign,
           campaign.form_old_majority(SCENARIO)):
         wait_until(lambda: campaign.workload.try_append(3), "an acknowledgement")
         raise AssertionError("the old majority has acknowledged a record")

@@ -10,7 +10,7 @@ from harness.faults.damage import damage_directory
 from harness.faults.loop_disk import DISK_SIZE
 from harness.faults.network import add_reverse_links, drop_packets
 from harness.faults.node_faults import kill_nodes
-from harness.releases.release_binaries import get_binary
+from harness.releases.release_binaries import PREVIOUS_RELEASE
 from harness.scenarios.appends import append_values, check_offset_not_reused
 from harness.scenarios.cloned_disks import clone_node_1
 from harness.scenarios.formats import revert_to_format
@@ -62,19 +62,16 @@ def test_attestation_is_refused_until_the_other_members_have_reported(start_faul
     wait_until(lambda: attest_node_3()["attested_nodes"], "the attestation")
 
 
-@pytest.mark.parametrize("peer_release, format_version", [
-    (None, None), ("1.4.0", None),
-    pytest.param("1.4.0", 3, marks=pytest.mark.known_bug(110, is_race=True))])
-def test_member_of_five_learns_of_the_clone_from_its_peers(start_fault_cluster, peer_release,
+@pytest.mark.parametrize("peer_binary, format_version", [
+    (VRLOG, None), (PREVIOUS_RELEASE, None), (PREVIOUS_RELEASE, 3)],
+    ids=["current", "previous", "previous-at-format-3"])
+def test_member_of_five_learns_of_the_clone_from_its_peers(start_fault_cluster, peer_binary,
                                                            format_version):
     cluster = start_fault_cluster(6, 1, 5, disk_size=DISK_SIZE, digest_interval=None,
-                                  has_private_network=True,
-                                  request_hold_timeout="2s" if peer_release else None,
-                                  binary=get_binary(peer_release) if peer_release else VRLOG)
+                                  has_private_network=True, binary=peer_binary)
     if format_version:
-        for version in range(cluster.get_format_floor() - 1, format_version - 1, -1):
-            revert_to_format(cluster, version)
-    if peer_release:
+        revert_to_format(cluster, format_version)
+    if peer_binary != VRLOG:
         cluster.run_dev("roll", "--binary", VRLOG, 3)
     cluster.run_admin("cluster", "set-control-nodes", "--control-nodes=6", "--force")
     cluster.run_admin("partition", "move", "events", 0, "--nodes", "2,1,3,4,5")
@@ -85,9 +82,7 @@ def test_member_of_five_learns_of_the_clone_from_its_peers(start_fault_cluster, 
             return any(replica["role"] in ("primary", "backup") and replica["end_offset"] > offset
                        for replica in cluster.list_replicas(node_id, "events"))
 
-        # Node 3 stays out of the view if its peers cannot report their generations.
-        wait_until(lambda: has_log() or "event=peer_ignored" in cluster.read_log(node_id),
-                   f"the log on {node_id=}")
+        wait_until(has_log, f"the log on {node_id=}")
 
     # Without the control group, the clone cannot register. Node 5 never hears it.
     cluster.run_dev("kill", 1, 5, 6)
@@ -108,10 +103,6 @@ def test_member_of_five_learns_of_the_clone_from_its_peers(start_fault_cluster, 
         clone.start_node(1)
         offset = append_values(cluster, 2, [b"acknowledged"])
         cluster.run_dev("kill", 2, 4)
-    if peer_release:
-        cluster.start_nodes([1, 3, 5])
-        check_offset_not_reused(cluster, 5, offset)
-        return
     # Node 3 would soon tell the original that it is one.
     with drop_packets(cluster, add_reverse_links([(1, 3)])):
         cluster.start_nodes([1, 3, 5])
@@ -120,7 +111,7 @@ def test_member_of_five_learns_of_the_clone_from_its_peers(start_fault_cluster, 
 
 
 def test_member_of_five_without_the_file_rejoins_during_a_roll(start_fault_cluster):
-    cluster = start_fault_cluster(5, 1, 5, binary=get_binary("1.4.0"))
+    cluster = start_fault_cluster(5, 1, 5, binary=PREVIOUS_RELEASE)
     append_values(cluster, 2, [b"first"])
     cluster.verify_replicas()
     cluster.run_dev("stop", 3)
@@ -132,8 +123,9 @@ def test_member_of_five_without_the_file_rejoins_during_a_roll(start_fault_clust
     assert append_values(cluster, 3, [b"second"]) > 0
 
 
-def test_node_that_started_empty_beside_an_old_release_restarts(start_fault_cluster):
-    cluster = start_fault_cluster(partition_count=1, binary=get_binary("1.2.4"))
+def test_node_that_started_empty_below_format_4_restarts(start_fault_cluster):
+    cluster = start_fault_cluster(partition_count=1, binary=PREVIOUS_RELEASE)
+    revert_to_format(cluster, 3)
     cluster.wipe_node(1)
     cluster.run_dev("start", "--binary", VRLOG, 1)
     append_values(cluster, 2, [b"first"])

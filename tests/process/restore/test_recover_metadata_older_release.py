@@ -3,7 +3,7 @@
 import pytest
 
 from harness.commands import VRLOG
-from harness.releases.release_binaries import get_binary
+from harness.releases.release_binaries import PREVIOUS_RELEASE
 from harness.scenarios.crashes import check_no_crash
 from harness.scenarios.restored_groups import back_up_nodes, wait_for_status_text
 from harness.scenarios.restores import confirm_restores
@@ -14,16 +14,16 @@ CONTROL_IDS = [1, 2, 3]
 
 
 def test_offer_to_older_control_nodes_is_refused(start_fault_cluster):
-    cluster = start_fault_cluster(4, 1, rack_count=3, binary=get_binary("1.3.0"))
+    cluster = start_fault_cluster(4, 1, rack_count=3, binary=PREVIOUS_RELEASE)
     cluster.run_admin("topic", "delete", "events")
     backups = back_up_nodes(cluster, CONTROL_IDS, "replace")
     cluster.run_dev("roll", "--binary", VRLOG)
-    cluster.run_admin("upgrade", "finalize", "--format-version", 5)
+    cluster.run_admin("upgrade", "finalize")
     cluster.run_admin("quota", "set", "--client-id=bulk", "--producer-byte-rate=1MiB", node_id=4)
     cluster.run_dev("kill", *CONTROL_IDS)
     for backup in backups:
         backup.restore_data()
-    cluster.run_dev("start", "--binary", get_binary("1.3.0"), *CONTROL_IDS)
+    cluster.run_dev("start", "--binary", PREVIOUS_RELEASE, *CONTROL_IDS)
     confirm_restores(cluster, CONTROL_IDS)
     wait_for_status_text(cluster, "cluster recover-metadata")
     result = cluster.run_admin("cluster", "recover-metadata", "--timeout=5s", node_id=4,

@@ -7,7 +7,7 @@ import pytest
 from harness.commands import VRLOG, wait_until
 from harness.faults.backups import Backup
 from harness.faults.node_faults import stop_nodes
-from harness.releases.release_binaries import get_binary
+from harness.releases.release_binaries import PREVIOUS_RELEASE
 from harness.scenarios.formats import revert_to_format
 from harness.scenarios.restored_groups import back_up_nodes
 from harness.scenarios.restores import confirm_restores, confirm_until_recovered, restore_nodes
@@ -80,15 +80,12 @@ def test_lagging_member_that_was_not_restored_skips_lost_epochs(
     assert fetch_last_batch_epoch(connect_client(cluster, 1)) > lost_epoch
 
 
-@pytest.mark.parametrize(("format_version", "restored_ids"), [
-    (6, [5, 4]), (3, [5, 4, 6]),
-    pytest.param(6, [4, 6, 5], marks=pytest.mark.known_bug(230, is_race=True))], ids=str)
-def test_first_primary_runs_a_release_that_skips_lost_epochs(
+@pytest.mark.parametrize(("format_version", "restored_ids"),
+                         [(6, [5, 4]), (3, [5, 4, 6]), (6, [4, 6, 5])], ids=str)
+def test_lost_epochs_are_skipped_beside_the_previous_release(
         start_fault_cluster, connect_client, format_version, restored_ids):
     """Only node 5 runs this build. restored_ids has the order of the confirmations."""
-    cluster = start_cluster(start_fault_cluster, 6, binary=get_binary("1.4.0"))
-    for version in range(5, format_version - 1, -1):
-        revert_to_format(cluster, version)
+    cluster = start_cluster(start_fault_cluster, format_version, binary=PREVIOUS_RELEASE)
     cluster.run_dev("roll", "--binary", VRLOG, 5)
     backups = back_up_nodes(cluster, restored_ids, "replace")
     cluster.produce_lines("events", ["lost"])
@@ -97,8 +94,7 @@ def test_first_primary_runs_a_release_that_skips_lost_epochs(
     cluster.wait_until_recovered()
     cluster.produce_lines("events", ["new"])
     epoch = fetch_last_batch_epoch(connect_client(cluster, 1))
-    with check_symptom():
-        assert epoch >= LOST_EPOCH_MARGIN
+    assert epoch >= LOST_EPOCH_MARGIN
 
 
 def test_old_format_is_raised_before_millions_of_epochs_are_skipped(
@@ -122,7 +118,7 @@ def test_old_format_is_raised_before_millions_of_epochs_are_skipped(
         wait_until(lambda: get_leader_epoch(cluster) >= lost_epoch, "the report of the epoch")
 
 
-@pytest.mark.known_bug(230, is_race=True)
+@pytest.mark.known_bug(230)
 def test_second_restore_of_a_cluster_below_format_4_has_higher_epoch(
         start_fault_cluster, connect_client):
     cluster = start_fault_cluster(1, 1, 1)

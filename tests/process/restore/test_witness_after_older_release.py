@@ -4,21 +4,20 @@ import pytest
 
 from harness.commands import VRLOG, run_command
 from harness.faults.loop_disk import DISK_SIZE
-from harness.releases.release_binaries import get_binary
+from harness.reboot import start_without_witness
 from harness.scenarios.appends import append_values, check_offset_not_reused
+from harness.scenarios.formats import revert_to_format
 from harness.scenarios.snapshots import revert_machine
 
 pytestmark = pytest.mark.bug(113)
 
 
 def test_block_image_from_before_older_release_is_not_current(start_fault_cluster):
-    old_binary = get_binary("1.2.4")
-    cluster = start_fault_cluster(partition_count=1, disk_size=DISK_SIZE, binary=old_binary)
-    cluster.run_dev("roll", "--binary", VRLOG)
+    cluster = start_fault_cluster(partition_count=1, disk_size=DISK_SIZE)
+    revert_to_format(cluster, 3)
     cluster.run_dev("kill", 1, 3)
-    # Unlike `vrlog dev start`, another supervisor leaves the witness as it was.
     with revert_machine(cluster, 1):
-        cluster.run_dev("start", "--binary", old_binary, 1)
+        start_without_witness(cluster, 1)
         offset = append_values(cluster, 2, [b"acknowledged"])
         cluster.run_dev("kill", 1, 2)
     cluster.run_dev("start", "--binary", VRLOG, 1, 3)
@@ -31,10 +30,9 @@ def test_block_image_from_before_older_release_is_not_current(start_fault_cluste
 
 @pytest.mark.parametrize("is_finalized", [False, True])
 def test_proof_survives_a_bind_mount_or_a_remount_after_finalize(start_fault_cluster, is_finalized):
-    cluster = start_fault_cluster(partition_count=1, disk_size=DISK_SIZE,
-                                  binary=VRLOG if is_finalized else get_binary("1.2.4"))
+    cluster = start_fault_cluster(partition_count=1, disk_size=DISK_SIZE)
     if not is_finalized:
-        cluster.run_dev("roll", "--binary", VRLOG)
+        revert_to_format(cluster, 3)
     cluster.wait_until_recovered()
     cluster.run_dev("kill", 1, 3)
     disk = cluster.disks[1]

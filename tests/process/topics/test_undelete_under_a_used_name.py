@@ -136,7 +136,7 @@ def test_revert_keeps_the_position_in_the_restored_topic(cluster, connect_client
     assert fetch_epoch_end(client, restored_epoch) == RESTORED_COUNT
 
 
-@pytest.mark.known_bug(261, is_race=True)
+@pytest.mark.known_bug(261)
 def test_revert_lowers_no_epoch_of_a_record(cluster, connect_client):
     replace_topic(cluster)
     client = connect_client(cluster, 1)

@@ -3,13 +3,11 @@
 import pytest
 
 from harness.commands import VRLOG, wait_until
-from harness.releases.release_binaries import get_binary
-from harness.releases.release_cluster import RELEASE_1_0, RELEASE_1_2
-from harness.symptoms import check_symptom
+from harness.releases.release_binaries import PREVIOUS_RELEASE, get_defective_build
 
 pytestmark = pytest.mark.bug(532)
 
-DIVERGENT = get_binary("1.1.0", "divergent")
+DIVERGENT = get_defective_build("divergent")
 
 
 def reinstall_divergent_build(start_release, correct_binary):
@@ -28,7 +26,7 @@ def reinstall_divergent_build(start_release, correct_binary):
         cluster.wait_for_status(control_primary=1, live_node_count=3)
         wait_until(has_mismatch, "a digest mismatch")
 
-    cluster = start_release(RELEASE_1_0)
+    cluster = start_release(PREVIOUS_RELEASE)
     cluster.create_topic("lines")
     cluster.roll_nodes(VRLOG, 1)
     cluster.move_partition(0, [1, 2, 3], "lines")
@@ -39,13 +37,8 @@ def reinstall_divergent_build(start_release, correct_binary):
     return cluster.run_dev("roll", "--binary", DIVERGENT, "--timeout=5s", 3, expected_status=None)
 
 
-def test_return_to_higher_version_waits(start_release):
-    result = reinstall_divergent_build(start_release, RELEASE_1_0)
+@pytest.mark.parametrize("correct_binary", [PREVIOUS_RELEASE, VRLOG],
+                         ids=["equal-version", "higher-version"])
+def test_return_to_divergent_build_waits(start_release, correct_binary):
+    result = reinstall_divergent_build(start_release, correct_binary)
     assert result.returncode == 1 and "only a rollback" in result.stderr
-
-
-@pytest.mark.known_bug(532, is_race=True)
-def test_return_to_lower_version_waits(start_release):
-    result = reinstall_divergent_build(start_release, RELEASE_1_2)
-    with check_symptom():
-        assert result.returncode == 1

@@ -3,7 +3,7 @@
 import pytest
 
 from harness.commands import VRLOG, wait_until
-from harness.releases.release_binaries import get_binary
+from harness.releases.release_binaries import PREVIOUS_RELEASE, get_defective_build
 
 pytestmark = pytest.mark.bug(4003)
 
@@ -18,12 +18,12 @@ def test_second_drain_waits_while_member_is_down(start_cluster):
         return ([node["liveness"] for node in status["nodes"]] == ["up"] * 4 + ["down"]
                 and sorted(cluster.list_partitions("lines")[0]["in_sync_replicas"]) == [1, 2, 3, 4])
 
-    cluster = start_cluster(5, "--binary", get_binary("1.1.0"))
+    cluster = start_cluster(5, "--binary", PREVIOUS_RELEASE)
     cluster.run_dev("roll", "--binary", VRLOG, 1, 2, 3)
     cluster.create_topic("lines", 1, 5)
     cluster.run_admin("partition", "move", "lines", 0, "--force", "--nodes=1,2,3,4,5")
     cluster.run_dev("kill", 4, 5)
-    cluster.run_dev("start", "--binary", get_binary("1.1.0", "divergent"), 4)
+    cluster.run_dev("start", "--binary", get_defective_build("divergent"), 4)
     wait_until(has_mismatch, "a digest mismatch")
     # No defective build or state remains, but the mismatch does until node 5 returns.
     cluster.wipe_node(4)

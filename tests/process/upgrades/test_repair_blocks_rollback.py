@@ -1,15 +1,14 @@
-"""After an accepted revert to format 4, release 1.3.0 opens a disk with a repaired segment."""
+"""After an accepted revert to format 4, a repaired node has no segment of layout 3."""
 
 import pytest
 
 from harness.commands import wait_until
 from harness.faults.damage import SEGMENTS
 from harness.faults.node_faults import stop_nodes
-from harness.releases.release_binaries import get_binary
+from harness.releases.release_binaries import PREVIOUS_RELEASE
 from harness.scenarios.appends import delete_records
 from harness.scenarios.checkpoints import wait_for_checkpoint
 from harness.scenarios.formats import revert_to_format
-from harness.symptoms import check_symptom
 from harness.upgrade import upgrade_node
 
 pytestmark = pytest.mark.bug(512)
@@ -33,7 +32,5 @@ def test_repaired_node_rolls_back(start_fault_cluster, connect_client):
     wait_for_success("cluster", "verify")
     delete_records(connect_client(cluster, 1), 10)
     wait_for_success("upgrade", "revert", "--format-version", 4)
-    result = upgrade_node(cluster, 3, get_binary("1.3.0"), expected_status=None)
-    with check_symptom():
-        assert "segment layout=3" not in result.stderr
-    assert result.returncode == 0, result.stderr
+    assert not list(cluster.get_data_directory(3).rglob("*.3.segment"))
+    upgrade_node(cluster, 3, PREVIOUS_RELEASE)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness.releases.release_binaries import get_binary
+from harness.releases.release_binaries import PREVIOUS_RELEASE
 from harness.scenarios.formats import revert_to_format
 from harness.symptoms import check_symptom
 
@@ -19,7 +19,7 @@ def test_revert_returns_to_format_before_finalize(start_cluster, selection):
     cluster.run_dev("start", 1)
     cluster.run_admin("upgrade", "revert", *selection)
     assert cluster.query_admin("upgrade", "status")["format_floor"] == 4
-    cluster.run_dev("roll", "--binary", get_binary("1.3.0"), 1)
+    cluster.run_dev("roll", "--binary", PREVIOUS_RELEASE, 1)
 
 
 @pytest.mark.parametrize("topic", ["events", "__consumer_offsets"])

@@ -4,20 +4,17 @@ import pytest
 
 from harness.commands import VRLOG
 from harness.faults.loop_disk import DISK_SIZE
-from harness.releases.release_binaries import get_binary
+from harness.releases.release_binaries import PREVIOUS_RELEASE
 from harness.scenarios.appends import append_values
 from harness.scenarios.formats import revert_to_format
 
 pytestmark = pytest.mark.bug(471)
 
 
-@pytest.mark.parametrize("version", ["1.3.0", "1.4.0"])
-def test_successor_keeps_the_proof(start_fault_cluster, version):
-    cluster = start_fault_cluster(partition_count=1, disk_size=DISK_SIZE,
-                                  binary=get_binary(version))
-    # These releases revert one format at a time.
-    for format_version in (5, 4, 3):
-        revert_to_format(cluster, format_version)
+@pytest.mark.parametrize("binary", [VRLOG, PREVIOUS_RELEASE], ids=["current", "previous"])
+def test_successor_keeps_the_proof(start_fault_cluster, binary):
+    cluster = start_fault_cluster(partition_count=1, disk_size=DISK_SIZE, binary=binary)
+    revert_to_format(cluster, 3)
     log_size = len(cluster.read_log(1))
     cluster.run_dev("roll", "--binary", VRLOG, 1)
     assert "disk_unproven" not in cluster.read_log(1)[log_size:]

@@ -63,19 +63,18 @@ TEST(Permits, EndOnlyWhenTheNextProcessIsInSync) {
   EXPECT_EQ(request_permit(cluster, 2)["state"], "granted");
 }
 
-TEST(Permits, DelayARollbackThatWouldApplyAShorterRetentionAtOnce) {
+TEST(Permits, RefuseABuildBelowTheSupportWindow) {
   ModelCluster cluster(3, 3);
-  cluster.create_topic("events", 1, 3);
-  cluster.call_operation("topic.alter", {{"name", "events"}, {"config", {{"retention.ms", "1s"}}}});
-  const auto request_version = [&](const char* version) {
-    return cluster.call_operation(
-        "permit.request", {{"node_id", 3}, {"build_id", version}, {"build_version", version}});
+  cluster.view.change_node(
+      NodeId{1}, [](NodeInfo& node) { node.format_versions = format::kSupportedVersions; });
+  const auto request_build = [&](int max_version) {
+    return cluster.try_operation(
+        "permit.request",
+        {{"node_id", 3}, {"build_id", "older"}, {"max_format_version", max_version}});
   };
-  EXPECT_THAT(request_version("1.2.4"), ContainsText("shorter retention"));
-  EXPECT_EQ(request_version("1.10.0")["state"], "granted");
-  cluster.call_operation("topic.alter",
-                         {{"name", "events"}, {"config", {{"retention.ms", nullptr}}}});
-  EXPECT_EQ(request_version("1.2.4")["state"], "granted");
+  EXPECT_TRUE(has_error(request_build(6), ErrorCode::kFailedPrecondition,
+                        "roll every node to 1.5.0 first"));
+  EXPECT_EQ(require_value(request_build(7))["state"], "granted");
 }
 
 TEST(Permits, DelayedRequestsApplyToNoLaterProcessOrPermit) {
@@ -173,6 +172,22 @@ TEST(Permits, WaitForTheDigestsOfFourMembersOfFive) {
   EXPECT_THAT(request_permit(cluster, 2), ContainsText("events/0 has not compared state digests"));
   report_state(DigestState::kPending);
   EXPECT_EQ(request_permit(cluster, 2)["state"], "granted");
+}
+
+TEST(Permits, AllowNoReturnToABuildThatWasReplacedDuringADigestMismatch) {
+  ModelCluster cluster(3, 3);
+  cluster.create_topic("events", 1, 3);
+  const auto report_mismatch = [&] {
+    cluster.report_groups();
+    cluster.change_report(
+        kFirstGroup, [](GroupReport& report) { report.digest_state = DigestState::kMismatched; });
+  };
+  for (const int node : {2, 3}) cluster.start_node(node, "divergent");
+  report_mismatch();
+  cluster.start_node(3, "old");
+  report_mismatch();
+  EXPECT_THAT(request_permit(cluster, 3, "divergent"), ContainsText("only a rollback"));
+  EXPECT_EQ(request_permit(cluster, 2, "old")["state"], "granted");
 }
 
 TEST(Permits, AllowOnlyARollbackAfterADigestMismatch) {
