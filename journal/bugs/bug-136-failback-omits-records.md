@@ -21,5 +21,5 @@ If 1.4.0 executed both, the count stayed equal, and the target's own records pas
   confirmations to the control group.
 - **Fix:** an equal count no longer suffices. The progress moves to a new end only if its record was compared, this process appended it, or it has the header of
   `--renumber`. A copier that finds another end than its own applies the same rule.
-- **Test:** `tests/process/mirror/test_promotion_under_older_release.py`, with the records deleted on either side.
+- **Test:** It promoted the topic with 1.4.0, with the records deleted on either side, and ended with the [support window](../design/support-window.md).
 - **Cost:** a mirror that is killed within `--sync-interval` of an append, and stays down until a side has deleted that record, must copy the topic anew.

@@ -7,6 +7,6 @@
 - **Fix:** a marker precedes a shard's first overflow file and outlives its last. It is a node file of version 7, so the boot, the preflight
   and `storage check` of older releases refuse it, and quote its name. This build ignores its content. The first version made `node upgrade`
   fail at the older release's preflight instead of waiting, which the test of 422 found. It now repeats the preflight until its timeout.
-- **Test:** `tests/process/damage/test_older_release_ignores_overflow.py`.
+- **Test:** `tests/process/damage/test_rollback_with_overflow_files.py`. Since 1.6.0 it checks only that the marker is written, and that 1.5.0 reads the files.
 - **Cost:** two more syncs for each overflow file. A rollback by hand is refused until 1.5.0 has run and deleted the files. The older
   release's message advises `upgrade revert`, which does not help.

@@ -6,5 +6,10 @@
 - **Fix:** the digest check uses `is_rollback`, as the pause does, which also compares the versions. If a request has no version, it takes that of a node with the build.
 - **Test:** `tests/process/upgrades/test_divergent_build_is_reinstalled.py`.
 - **Cost:** during a mismatch, a node returns to a higher version only while it is stopped.
-- **Open:** a defective build whose version is not higher than the correct one still passes, as in the tester's script. The metadata of the two directions is then symmetric.
+- **What that left:** a defective build whose version is not higher than the correct one still passed, as in the tester's script. The metadata of the two directions is then symmetric.
   Keeping `rolled_back_builds` during a mismatch was rejected by reasoning: a second roll would enter the correct build there, and block the real rollback.
+- **Second fix:** a registration with another build during a mismatch clears `previous_build_id`. That is durable, needs no format, and a control primary of 1.5.0 obeys it too.
+  `Permits.AllowNoReturnToABuildThatWasReplacedDuringADigestMismatch` tests it.
+- **Rejected by reasoning:** permitting only the build that a majority ran at the last match needs a new field, which the roll from 1.5.0 lacks, and would block the rollback of a completed roll.
+  Entering the build in `blocked_builds` would block the correct build once an operator starts the defective one by hand.
+- **Cost:** a node that is started by hand on a defective build during a mismatch must also be stopped to leave it.

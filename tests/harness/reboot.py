@@ -28,6 +28,11 @@ def clear_machine_memory(cluster: Cluster, node_ids: list[int]) -> None:
 
 
 def start_without_witness(cluster: Cluster, node_id: int) -> None:
-    """Like a release before 1.3.0, the process neither reads nor updates the node's witnesses."""
-    directory = cluster.get_node_directory(node_id) / "other-witnesses"
+    """Like a release before 1.3.0, the process keeps no witness and waits for no proof."""
+    config_path = cluster.get_node_directory(node_id) / "node.toml"
+    config = config_path.read_text()
+    config_path.write_text(f'cold_start_quorum = "majority"\n{config}')
+    # A directory that cannot be created disables the witness.
+    directory = config_path / "witnesses"
     cluster.run_dev("start", node_id, env={**os.environ, "VRLOG_WITNESS_DIRECTORY": str(directory)})
+    config_path.write_text(config)

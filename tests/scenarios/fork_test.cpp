@@ -1,4 +1,5 @@
 // Node 1 forgets what it committed with node 2, and continues with node 3. Then node 2 returns.
+#include "format/support.h"
 #include "history_fixture.h"
 
 namespace vrlog::control {
@@ -14,7 +15,8 @@ struct Scenario {
   int lost_count = 3;
   int new_count = 20;
   int format_version = 4;
-  // Nodes 1 and 3 read no format above format_version, so they exchange no lineage.
+  // Nodes 1 and 3 read no format above format_version, so they exchange no lineage, like a
+  // replica whose checkpoint has none. Node 2 then runs a build without a support window.
   bool has_older_peers = false;
 };
 
@@ -47,6 +49,8 @@ class Fork : public HistoryFixture {
       if (scenario.has_older_peers)
         cluster.get_node(index).options.format_versions.max = FormatVersion{3};
     }
+    if (scenario.has_older_peers)
+      cluster.get_node(2).options.format_versions.max = format::kOldestPeerVersion;
     start_nodes({1, 3});
     extend_history("fork", scenario.new_count);
     new_history = read_replica(3);

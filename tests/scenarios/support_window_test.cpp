@@ -21,8 +21,10 @@ class SupportWindow : public testing::TestWithParam<int> {
 };
 
 TEST_P(SupportWindow, AdmitsThePreviousReleaseAndNoEarlierOneAtEachActiveFormat) {
-  cluster.initialize_cluster();
-  cluster.poll_admin(1, "upgrade.revert", {{"format_version", GetParam()}});
+  cluster.call_admin(1, "cluster.init",
+                     {{"control_nodes", {1, 2, 3}}, {"format_version", GetParam()}});
+  cluster.poll_admin(1, "cluster.status", {}, {{"live_node_count", 3}});
+  cluster.call_admin(1, "topic.create", {{"name", "events"}, {"partitions", 3}});
   cluster.wait_until_healthy();
   EXPECT_EQ(restart_third_node(format::kOldestPeerVersion - 1), 2);
   EXPECT_EQ(restart_third_node(format::kOldestPeerVersion), 3);

@@ -9,7 +9,7 @@ from harness.faults import damage
 from harness.faults.backups import Backup
 from harness.faults.cluster import FaultCluster
 from harness.faults.node_faults import kill_nodes
-from harness.faults.release_changes import get_version, list_formats
+from harness.faults.release_changes import list_formats
 from harness.reboot import clear_machine_memory
 from harness.upgrade import get_linked_binary, upgrade_node
 
@@ -19,16 +19,9 @@ ATTESTATION_DELAY_SECONDS = 15
 
 def damage_node(cluster: FaultCluster, node_id: int, kind: str, generator: random.Random) -> None:
     data_directory = cluster.get_data_directory(node_id)
-    binary = cluster.get_running_binary(node_id)
     with kill_nodes(cluster, [node_id]):
         damage.damage_directory(data_directory, kind, generator)
         run_command("sync", "--file-system", data_directory)
-        # An earlier release rewrites only the part of a truncated WAL that its boot scans.
-        if kind == "wal_truncated" and get_version(binary) < (1, 2, 2):
-            upgrade_node(cluster, node_id, VRLOG)
-            cluster.start_node(node_id)
-            cluster.run_dev("kill", node_id)
-            upgrade_node(cluster, node_id, binary)
 
 
 def find_backup(cluster: FaultCluster, node_id: int) -> Path | None:
@@ -59,8 +52,6 @@ def restore_node(cluster: FaultCluster, node_id: int, is_rebooted: bool) -> None
         is_refused = int(backup_format) not in list_formats(binary)
         if is_refused:
             cluster.run_dev("start", node_id, expected_status=REFUSED_STATUS)
-        # An earlier release is safe only if it detects the restore.
-        if is_refused or (method != "replace" and get_version(binary) < (1, 3, 0)):
             upgrade_node(cluster, node_id, VRLOG)
 
 

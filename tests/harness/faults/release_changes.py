@@ -3,7 +3,6 @@
 import json
 import random
 import re
-import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import cache, partial
@@ -14,17 +13,12 @@ from harness.commands import CommandResult, run_command, wait_until
 from harness.faults.cluster import FaultCluster
 from harness.faults.record_deletions import RecordDeleter
 
-STUCK_PERMIT_SECONDS = 30
 BLOCKER_PATTERN = re.compile(r"/(\d+) uses DeleteRecords inside a batch.* offset=(\d+)")
 
 
 @cache
 def describe_build(binary: Path) -> Any:
     return json.loads(run_command(binary, "version", "--json").stdout)
-
-
-def get_version(binary: Path) -> tuple[int, ...]:
-    return tuple(map(int, describe_build(binary)["version"].split(".")))
 
 
 def list_formats(binary: Path) -> range:
@@ -136,25 +130,8 @@ class ReleaseChanger:
         with ThreadPoolExecutor(1) as executor:
             attempt = executor.submit(run_step, None)
             self.inject_faults(undisturbed_ids)
-            if self.first_format < self.last_format:
-                self.end_stuck_permits(attempt.done)
             if attempt.result().returncode != 0:
                 self.log_step("interrupted_command", attempt.result().stderr.strip())
         self.cluster.wait_until_recovered()
         run_step(0)
         self.cluster.wait_until_recovered()
-
-    def end_stuck_permits(self, is_command_done: Callable[[], bool]) -> None:
-        """A control primary before 1.2.1 can grant a delayed request to the node's next process."""
-        start_times: dict[int, float] = {}
-        while True:
-            is_done, now = is_command_done(), time.monotonic()
-            holder_ids = self.cluster.query_admin("upgrade", "status")["permit_holders"]
-            if is_done and not holder_ids:
-                return
-            start_times = {node_id: start_times.get(node_id, now) for node_id in holder_ids}
-            for node_id, start_time in start_times.items():
-                if now - start_time > STUCK_PERMIT_SECONDS:
-                    self.log_step("stuck_permit", node_id)
-                    self.cluster.run_admin("node", "undrain", node_id)
-            time.sleep(0.2)

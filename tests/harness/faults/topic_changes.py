@@ -20,7 +20,6 @@ class TopicChanger:
         self.names = (f"{PREFIX}{index}" for index in itertools.count())
         self.existing_names: set[str] = set()
         self.undecided_names: set[str] = set()
-        self.unpurged_names: set[str] = set()
         self.change_count = 0
 
     def change_topic(self) -> None:
@@ -33,10 +32,6 @@ class TopicChanger:
         node_id = self.generator.choice(self.cluster.node_ids)
         try:
             error = self.cluster.call_node(node_id, operation, name=name, **arguments).get("error")
-            # A control primary before 1.3.0 always purges.
-            if error and 'argument "purge" is unknown' in error["message"]:
-                self.unpurged_names.add(name)
-                error = self.cluster.call_node(node_id, operation, name=name).get("error")
         except ConnectionRefusedError:
             return
         except (OSError, http.client.HTTPException):
@@ -58,10 +53,6 @@ class TopicChanger:
             f"{names=} differ from {self.existing_names=}")
         for name in names & self.undecided_names:
             self.cluster.call_node(1, "topic.delete", name=name, purge=True)
-        # A node before 1.3.0 refuses purge, although a newer control primary then keeps the topic.
-        for topic in self.cluster.call_node(1, "topic.list", deleted=True).get("topics", []):
-            if topic["name"] in self.unpurged_names:
-                self.cluster.call_node(1, "topic.delete", name=topic["deleted_name"], purge=True)
 
     def list_leaked_replicas(self) -> list[str]:
         """Returns the directories of deleted topics."""

@@ -8,7 +8,8 @@ from harness.releases.release_binaries import PREVIOUS_RELEASE
 from harness.scenarios.appends import append_values
 from harness.scenarios.formats import restart_with_binary, revert_to_format
 from harness.scenarios.leader_epochs import FENCED_LEADER_EPOCH
-from harness.scenarios.restored_topics import CommitRequest, commit_position, fetch_first_epoch
+from harness.scenarios.recreated_topics import fetch_first_epoch
+from harness.scenarios.restored_topics import CommitRequest, commit_position
 from harness.symptoms import check_symptom
 
 pytestmark = pytest.mark.bug(165)

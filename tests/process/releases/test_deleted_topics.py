@@ -25,7 +25,11 @@ def test_deleted_topic_survives_a_rollback(start_release, format_version):
     assert cluster.consume_lines("kept") == []
 
     cluster.roll_nodes(VRLOG)
-    cluster.run_admin("topic", "undelete", "kept", "--as=restored")
+    # The purged topic could have had that name.
+    is_refused = format_version < 7
+    cluster.run_admin("topic", "undelete", "kept", "--as=restored", expected_status=int(is_refused))
+    if is_refused:
+        cluster.run_admin("topic", "undelete", "kept", "--as=restored", "--force")
     assert cluster.consume_lines("restored") == ["old"]
     cluster.finish_and_verify()
 

@@ -99,8 +99,11 @@ def test_rollback_that_races_with_finalize_strands_no_group(start_release, has_p
 
 
 def measure_stored_record_size(start_release, format_version, **load_flags):
-    cluster = start_release(VRLOG, format_version=format_version, load_flags={
+    founder = PREVIOUS_RELEASE if format_version else VRLOG
+    cluster = start_release(founder, format_version=format_version, load_flags={
         "rate": 2000, "max_batch": 1, "producers": 200, **load_flags})
+    if founder != VRLOG:
+        cluster.roll_nodes(VRLOG)
     cluster.wait_for_appends(3000)
     record_count = cluster.finish_and_verify()["acknowledged_count"]
     cluster.run_dev("stop", 1)

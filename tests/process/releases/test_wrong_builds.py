@@ -48,6 +48,17 @@ def test_refusal_at_preflight_boot_and_join(start_release, format_version, wrong
     cluster.finish_and_verify()
 
 
+def test_dev_refuses_a_release_before_the_support_window(start_cluster, tmp_path):
+    binary = tmp_path / "vrlog-1.4.0"
+    binary.write_text("""#!/bin/sh\necho '{"version": "1.4.0", "max_format_version": 6}'\n""")
+    binary.chmod(0o755)
+    cluster = start_cluster(1)
+    cluster.run_dev("stop", 1)
+    for command in (["start", 1], ["up"]):
+        result = cluster.run_dev(*command, "--binary", binary, expected_status=REFUSED)
+        assert "roll every node to 1.5.0 first" in result.stderr
+
+
 def test_release_that_needs_an_unfinalized_format(start_release):
     cluster = start_release(PREVIOUS_RELEASE, format_version=1)
     cluster.roll_nodes(VRLOG)
