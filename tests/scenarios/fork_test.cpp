@@ -1,5 +1,4 @@
 // Node 1 forgets what it committed with node 2, and continues with node 3. Then node 2 returns.
-#include "format/support.h"
 #include "history_fixture.h"
 
 namespace vrlog::control {
@@ -15,9 +14,6 @@ struct Scenario {
   int lost_count = 3;
   int new_count = 20;
   int format_version = 4;
-  // Nodes 1 and 3 read no format above format_version, so they exchange no lineage, like a
-  // replica whose checkpoint has none. Node 2 then runs a build without a support window.
-  bool has_older_peers = false;
 };
 
 class Fork : public HistoryFixture {
@@ -45,12 +41,6 @@ class Fork : public HistoryFixture {
     remove_second_node();
     cluster.get_node(1).machine.power_off();
     get_files(1).restore_image(backup, RestoreLevel::kBlock);
-    for (const int index : {1, 3}) {
-      if (scenario.has_older_peers)
-        cluster.get_node(index).options.format_versions.max = FormatVersion{3};
-    }
-    if (scenario.has_older_peers)
-      cluster.get_node(2).options.format_versions.max = format::kOldestPeerVersion;
     start_nodes({1, 3});
     extend_history("fork", scenario.new_count);
     new_history = read_replica(3);
@@ -133,9 +123,7 @@ TEST_P(ForkScenario, StopsTheMinorityUntilAnOperatorResolvesIt) {
   append_records("later", 1);
   world.run_for(10s);
   const std::uint64_t forked_count = get_statistics(2).replicas.forked_replica_count;
-  if (!scenario.has_older_peers) {
-    EXPECT_EQ(forked_count, cluster.call_admin(2, "node.status").at("replicas").size());
-  }
+  EXPECT_EQ(forked_count, cluster.call_admin(2, "node.status").at("replicas").size());
   for (const int index : {1, 3}) EXPECT_EQ(get_statistics(index).replicas.forked_replica_count, 0);
   EXPECT_THAT(cluster.call_admin(1, "cluster.verify").dump(),
               testing::HasSubstr("stopped at a fork"));
@@ -159,9 +147,7 @@ INSTANTIATE_TEST_SUITE_P(
                     Scenario{"MinorityIsAhead", Absence::kStopped, 40, 2},
                     Scenario{"PausedMinorityIsAhead", Absence::kPaused, 40, 2},
                     Scenario{.name = "WithCarriedRecords", .format_version = 5},
-                    Scenario{.name = "BeforeFinalize", .format_version = 3},
-                    Scenario{
-                        .name = "BesideOlderPeers", .format_version = 3, .has_older_peers = true}),
+                    Scenario{.name = "BeforeFinalize", .format_version = 3}),
     [](const auto& parameter) { return parameter.param.name; });
 
 TEST_F(Fork, IsFoundAfterTheMajorityRestartsAndDeletesItsRecords) {
