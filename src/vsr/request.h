@@ -51,6 +51,14 @@ struct Origin {
   }
 };
 
+// Who waits for the reply to an ordered request.
+struct Requester {
+  // 0 stands for all requesters other than the connections of producers.
+  std::uint64_t connection_nonce = 0;
+  // How long it waits for a primary that is serving, if that exceeds request_hold_timeout.
+  Duration timeout{};
+};
+
 struct Request {
   // Defined by the state machine.
   std::uint8_t operation = 0;
@@ -63,6 +71,8 @@ struct Request {
   bool is_ordered = false;
   Buffer body;
   std::optional<Origin> origin;
+  // Only the router reads it, so it is not encoded.
+  Requester requester;
 
   static void visit_fields(auto& self, auto& field) {
     field("operation", self.operation);
@@ -126,8 +136,8 @@ class RequestRouter {
 
   // Calls on_reply exactly once, on the calling shard, and never inside this call. The router holds
   // the request through a view change and resubmits it while that is safe, so kNotExecuted means
-  // that no primary was reachable in time. When an ordered request fails, every later ordered
-  // request that is pending for the group fails too, in order and in the same event-loop iteration.
+  // that no primary was reachable in time. When an ordered request fails, the later ones of its
+  // Requester for the group fail too, in order and in the same event-loop iteration.
   virtual void submit_request(GroupId group, Request request, ReplyCallback on_reply) = 0;
   // The same for an ordered request whose order the state machine cannot check. If it is delayed
   // until its client may have sent later ones to another node, it gets kUnknown, as do the

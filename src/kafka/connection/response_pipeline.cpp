@@ -230,6 +230,7 @@ void ResponsePipeline::submit_batch(ApiVersion version, const TopicInfo& topic,
   pending_batch_size_ += records.size();
   context_.statistics.pending_append_size += records.size();
   vsr::Request request = partition::make_append_request(std::move(records));
+  request.requester = {session_.nonce, context_.produce_request.timeout_ms * 1ms};
   if (is_lookup) request.offset_count = 0;
   if (partition::is_mirrored(request.body) && !partition::is_skip_batch(request.body)) [[unlikely]]
     appends_.back().batch.record_count = static_cast<std::int32_t>(request.offset_count);

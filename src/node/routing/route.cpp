@@ -130,11 +130,13 @@ void Route::handle_ordered_reply(std::uint32_t sequence, vsr::Reply& reply) {
   if (reply.outcome == Outcome::kNotExecuted) {
     hit_probe<"router.ordered_request_resubmitted">();
     requeue_request(pending);
+    remove_answered_requests();
   } else {
+    has_primary_answered_ = true;
     pending.node = {};
     vsr::ReplyCallback on_reply = std::exchange(pending.on_reply, nullptr);
     remove_answered_requests();
-    on_reply(std::move(reply));
+    if (on_reply) on_reply(std::move(reply));
   }
   if (ordered_in_flight_count_ == 0 || !has_primary()) send_waiting_requests();
 }
@@ -202,23 +204,28 @@ void Route::record_leader(NodeId node) {
 
 void Route::fail_stale_requests() {
   if (!has_waiting_requests_ || !has_primary() || ordered_in_flight_count_ > 0) return;
-  std::set<MonotonicTime> accept_times;
+  if (fail_selected_requests(std::bind_front(&Route::is_stale, this)) > 0)
+    hit_probe<"router.stale_request_refused">();
+}
+
+std::size_t Route::fail_selected_requests(
+    absl::FunctionRef<bool(const PendingRequest&)> is_selected) {
+  std::set<std::uint64_t> nonces;
   std::vector<vsr::ReplyCallback> callbacks;
   for (PendingRequest& pending : ordered_) {
-    if (!pending.arrival || !pending.on_reply) continue;
-    // The later requests of a connection must not overtake the retry of a stale one.
-    if (is_stale(pending)) accept_times.insert(pending.arrival->accept_time);
-    if (accept_times.contains(pending.arrival->accept_time)) {
-      callbacks.push_back(std::exchange(pending.on_reply, nullptr));
-    }
+    if (!pending.on_reply) continue;
+    // The later requests of a connection must not overtake the retry of a failed one.
+    const std::uint64_t nonce = pending.request.requester.connection_nonce;
+    if (is_selected(pending)) nonces.insert(nonce);
+    if (!nonces.contains(nonce)) continue;
+    callbacks.push_back(std::exchange(pending.on_reply, nullptr));
+    pending.request.body = {};
   }
   remove_answered_requests();
-  for (vsr::ReplyCallback& on_reply : callbacks) {
-    hit_probe<"router.stale_request_refused">();
-    ++context_.statistics.failed_request_count;
-    // After the error for kNotExecuted, librdkafka would send it again even with retries=0.
-    on_reply({.outcome = Outcome::kUnknown});
-  }
+  context_.statistics.failed_request_count += callbacks.size();
+  // After the error for kNotExecuted, librdkafka would send a batch again even with retries=0.
+  for (vsr::ReplyCallback& on_reply : callbacks) on_reply({.outcome = Outcome::kUnknown});
+  return callbacks.size();
 }
 
 void Route::watch_candidates() {
@@ -228,7 +235,7 @@ void Route::watch_candidates() {
 }
 
 void Route::remove_answered_requests() {
-  while (!ordered_.empty() && !ordered_.front().on_reply) {
+  while (!ordered_.empty() && !ordered_.front().on_reply && ordered_.front().node == NodeId{}) {
     ordered_.pop_front();
     ++first_ordered_sequence_;
   }
@@ -274,6 +281,7 @@ void Route::handle_disconnection(const net::Disconnection& disconnection) {
       --ordered_in_flight_count_;
       requeue_request(pending);
     }
+    remove_answered_requests();
   }
   if (probed_node_ == node) handle_location({});
   send_waiting_requests();
@@ -316,7 +324,10 @@ void Route::handle_location(PrimaryLocation location) {
     failed_probe_count_ = 0;
     candidate_index_ = 0;
     resume_checks();
-    if (location.leader_epoch >= primary_.leader_epoch) primary_ = location;
+    if (location.leader_epoch >= primary_.leader_epoch) {
+      primary_ = location;
+      has_primary_answered_ = true;
+    }
     if (location.leader_epoch >= known_epoch_) record_leader(location.node);
     if (location.leader_epoch > known_epoch_) {
       if (std::exchange(known_epoch_, location.leader_epoch) != LeaderEpoch{} ||
@@ -353,30 +364,56 @@ bool Route::has_only_long_polls() const {
          });
 }
 
-void Route::check_deadlines() {
-  is_check_scheduled_ = false;
-  ordered_.shrink_if_empty();
-  const MonotonicTime now = context_.loop.get_monotonic_time();
+bool Route::check_expiry(PendingRequest& pending, MonotonicTime now) const {
+  const Duration hold_timeout = context_.options.request_hold_timeout;
+  if (!pending.deadline) {
+    pending.deadline = now + hold_timeout;
+    pending.requester_deadline = now + std::max(hold_timeout, pending.request.requester.timeout);
+  }
+  const bool is_ordered = pending.request.is_ordered;
+  const bool is_in_flight = pending.node != NodeId{};
+  // A primary that has only changed its token still answers the ordered requests that it admitted.
+  const bool has_former_primary =
+      is_in_flight && has_primary() &&
+      (is_ordered ? pending.node != primary_.node : pending.token != primary_.token);
+  if (has_former_primary && pending.node != context_.options.node_id) {
+    pending.deadline = std::min(*pending.deadline, now + kFormerPrimaryTimeout);
+  } else if (is_ordered && has_primary_answered_ && !has_former_primary) {
+    pending.deadline = now + hold_timeout;
+  }
+  return (pending.on_reply || is_in_flight) && *pending.deadline <= now;
+}
+
+void Route::check_ordered_deadlines(MonotonicTime now) {
   const auto is_delayed = [](const PendingRequest& pending) {
     return pending.arrival && pending.deadline;
   };
   if (std::ranges::any_of(ordered_, is_delayed)) watch_candidates();
   fail_stale_requests();
-  const auto check_expiry = [&](PendingRequest& pending) {
-    if (!pending.deadline) pending.deadline = now + context_.options.request_hold_timeout;
-    const bool is_remote = pending.node != NodeId{} && pending.node != context_.options.node_id;
-    if (is_remote && has_primary() && pending.token != primary_.token) {
-      pending.deadline = std::min(*pending.deadline, now + kFormerPrimaryTimeout);
-    }
-    return pending.on_reply && *pending.deadline <= now;
-  };
-  if (std::ranges::count_if(ordered_, check_expiry) > 0) {
+  const auto expired_count = std::ranges::count_if(
+      ordered_, [&](PendingRequest& pending) { return check_expiry(pending, now); });
+  has_primary_answered_ = false;
+  if (expired_count > 0) {
     hit_probe<"router.request_timed_out">();
-    fail_ordered_requests();
+    return fail_ordered_requests();
   }
+  fail_selected_requests(
+      [now](const PendingRequest& pending) { return pending.requester_deadline <= now; });
+  // An overloaded primary can take longer than request_hold_timeout between two completions.
+  const MonotonicTime min_deadline = now + (context_.options.request_hold_timeout * 3 / 4);
+  if (has_primary() && probed_node_ == NodeId{} && !ordered_.empty() &&
+      ordered_.front().deadline.value_or(min_deadline) < min_deadline)
+    send_probe(primary_.node);
+}
+
+void Route::check_deadlines() {
+  is_check_scheduled_ = false;
+  ordered_.shrink_if_empty();
+  const MonotonicTime now = context_.loop.get_monotonic_time();
+  check_ordered_deadlines(now);
   for (auto next = unordered_.begin(); next != unordered_.end();) {
     const auto current = next++;
-    if (!check_expiry(current->second)) continue;
+    if (!check_expiry(current->second, now)) continue;
     if (current->second.node != NodeId{}) {
       requeue_request(current->second);
     } else {

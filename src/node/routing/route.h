@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <vector>
 
@@ -58,9 +60,10 @@ class Route {
     vsr::Request request;
     // Null once the request is answered.
     vsr::ReplyCallback on_reply;
-    // Set by the first check of deadlines that sees the request, to keep the clock off the hot
-    // path.
+    // Both are set by the first check of deadlines that sees the request, to keep the clock off the
+    // hot path. Each answer of a serving primary postpones the deadline of an ordered request.
     std::optional<MonotonicTime> deadline;
+    MonotonicTime requester_deadline;
     // NodeId{} unless the request is in flight.
     NodeId node;
     // The requests with this flag form a prefix of ordered_.
@@ -87,6 +90,9 @@ class Route {
   bool has_waited_during_remote_leadership(const vsr::Arrival& arrival) const;
   void record_leader(NodeId node);
   void fail_stale_requests();
+  // Answers kUnknown to the selected ordered requests, and to the later ones of their requesters.
+  // Those in flight stay in ordered_ until their replies arrive. Returns the number of answers.
+  std::size_t fail_selected_requests(absl::FunctionRef<bool(const PendingRequest&)> is_selected);
   void watch_candidates();
   void remove_answered_requests();
   void fail_ordered_requests();
@@ -101,6 +107,9 @@ class Route {
   void resume_checks();
   bool has_only_long_polls() const;
   void check_deadlines();
+  void check_ordered_deadlines(MonotonicTime now);
+  // Updates the deadline of pending, and returns whether it has passed.
+  bool check_expiry(PendingRequest& pending, MonotonicTime now) const;
 
   GroupId group_;
   std::uint64_t id_prefix_;
@@ -123,6 +132,8 @@ class Route {
   std::map<std::uint32_t, PendingRequest> unordered_;
   std::uint32_t next_unordered_sequence_ = 0;
   bool has_waiting_requests_ = false;
+  // Since the last check of deadlines, a primary has completed an ordered request or sent a token.
+  bool has_primary_answered_ = false;
 
   // The node whose answer to a probe is awaited, or NodeId{}.
   NodeId probed_node_;

@@ -79,9 +79,13 @@ struct RoutingCluster {
   }
 
   // Node 1 submits an ordered request whose offset_count is its index.
-  void submit_request(Buffer body = {}) {
+  void submit_request(Buffer body = {}, vsr::Requester requester = {}) {
     nodes[0].router.submit_request(
-        kGroup, {.offset_count = submitted_count++, .is_ordered = true, .body = std::move(body)},
+        kGroup,
+        {.offset_count = submitted_count++,
+         .is_ordered = true,
+         .body = std::move(body),
+         .requester = requester},
         [this](const vsr::Reply& reply) { outcomes.push_back(reply.outcome); });
   }
 
@@ -332,6 +336,64 @@ TEST(Router, ReportsNotExecutedWhenNoPrimaryAppears) {
   EXPECT_THAT(cluster.outcomes, ElementsAre());
   cluster.world.run_for(2s);
   EXPECT_THAT(cluster.outcomes, ElementsAre(Outcome::kNotExecuted, Outcome::kNotExecuted));
+}
+
+// The parameter is the primary, which is node 1 itself or another node.
+class SlowPrimary : public testing::TestWithParam<std::uint32_t> {
+ protected:
+  SlowPrimary() { cluster.elect_primary(GetParam()); }
+
+  void complete_requests() {
+    cluster.world.run_for(100ms);
+    cluster.execute_requests(SIZE_MAX);
+    cluster.world.run_for(100ms);
+  }
+
+  RoutingCluster cluster;
+};
+
+TEST_P(SlowPrimary, RequestWaitsForItsOwnTimeoutAlsoThroughAHandover) {
+  cluster.submit_request({}, {1, 30s});
+  cluster.world.run_for(20s);
+  cluster.elect_primary(3);
+  cluster.world.run_for(9s);
+  complete_requests();
+  EXPECT_THAT(cluster.outcomes, ElementsAre(Outcome::kCompleted));
+}
+
+TEST_P(SlowPrimary, ExpiryFailsOnlyTheLaterRequestsOfItsConnection) {
+  cluster.submit_request({}, {1, 10s});
+  cluster.submit_request({}, {2, 30s});
+  cluster.submit_request({}, {1, 30s});
+  cluster.world.run_for(9900ms);
+  EXPECT_THAT(cluster.outcomes, ElementsAre());
+  cluster.world.run_for(300ms);
+  EXPECT_THAT(cluster.outcomes, ElementsAre(Outcome::kUnknown, Outcome::kUnknown));
+  complete_requests();
+  EXPECT_THAT(cluster.outcomes,
+              ElementsAre(Outcome::kUnknown, Outcome::kUnknown, Outcome::kCompleted));
+}
+
+TEST_P(SlowPrimary, ExpiredRequestIsNotResubmitted) {
+  cluster.submit_request({}, {1, 10s});
+  cluster.submit_request({}, {2, 30s});
+  cluster.world.run_for(11s);
+  cluster.elect_primary(3);
+  complete_requests();
+  EXPECT_THAT(cluster.outcomes, ElementsAre(Outcome::kUnknown, Outcome::kCompleted));
+  EXPECT_THAT(cluster.executed, ElementsAre(1));
+}
+
+INSTANTIATE_TEST_SUITE_P(Primaries, SlowPrimary, testing::Values(1, 2));
+
+TEST(Router, RequestWaitsOnlyTheHoldTimeoutForASilentPrimary) {
+  RoutingCluster cluster;
+  cluster.elect_primary(2);
+  cluster.submit_request({}, {1, 30s});
+  cluster.world.run_for(8s);
+  cluster.nodes[1].process.set_paused(true);
+  cluster.world.run_for(5100ms);
+  EXPECT_THAT(cluster.outcomes, ElementsAre(Outcome::kUnknown));
 }
 
 TEST(Router, NeverResubmitsRequestWhosePrimaryDied) {
