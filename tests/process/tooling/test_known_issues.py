@@ -1,4 +1,4 @@
-"""docs/known-issues.md agrees with the known_bug markers."""
+"""The known issues and the numbered limits agree with the expected failures."""
 
 import re
 
@@ -8,8 +8,9 @@ from harness.scenarios.source_search import find_in_tests
 
 def read_rows():
     """Returns the number and the column "Test" of each row."""
-    section = (SOURCE_DIRECTORY / "docs/known-issues.md").read_text()
-    return re.findall(r"^\| (\d+) \|.*\| (.*) \|$", section, re.M)
+    text = "".join((SOURCE_DIRECTORY / "docs" / name).read_text()
+                   for name in ("known-issues.md", "guarantees.md"))
+    return re.findall(r"^\| (\d+) \|.*\| (.*) \|$", text, re.M)
 
 
 def read_bugs_of_older_formats():
