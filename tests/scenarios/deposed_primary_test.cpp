@@ -61,8 +61,8 @@ TEST_F(DeposedPrimary, RepeatsNoDeletionAfterItsRecordsWereRestored) {
   cluster.set_paused({5, 6}, true);
   connection.send_request(make_deletion(1));
   wait_for_entry(head);
-  connection.stream.reset();
   cluster.set_paused({4}, true);
+  connection.stream.reset();
   cluster.set_paused({5, 6}, false);
   cluster.retry_request(5, make_deletion(1));
   cluster.call_admin(5, "partition.undelete_records", partition);

@@ -45,11 +45,15 @@ TEST(SupersededMove, LearnersKeepReplicasWhileItsEntryCanCommit) {
   options.node_options.transfer_chunk_size = 16 << 10;
   FaultCluster cluster(options);
   // Node 5 stays in a state transfer, so it is connected but acknowledges nothing.
-  cluster.kill_nodes({5});
-  for (int count = 0; count < kRecordCount; ++count)
-    cluster.append_value(4, make_filler(20'000, count));
   cluster.get_node(5).options.transfer_rate = 1 << 10;
   cluster.start_nodes({5});
+  cluster.wait_until_recovered();
+  cluster.set_paused({5}, true);
+  for (int count = 0; count < kRecordCount; ++count)
+    cluster.append_value(4, make_filler(20'000, count));
+  cluster.world.get_fabric().reset_connections(cluster.get_node(4).machine,
+                                               cluster.get_node(5).machine);
+  cluster.set_paused({5}, false);
   cluster.run_for(2s);
   ASSERT_LT(cluster.find_replica(5).at("end_offset"), kRecordCount);
 
