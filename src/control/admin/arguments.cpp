@@ -2,11 +2,20 @@
 
 #include <absl/strings/str_split.h>
 
+#include <algorithm>
+#include <array>
+
 namespace vrlog::control {
 namespace {
 
 constexpr int kMaxDepth = 4;
 constexpr std::size_t kMaxStringSize = 4096;
+
+// Omitting one of these widens an operation or removes a safeguard, and null is what a script
+// passes for a variable that is not set.
+constexpr auto kRestrictingNames =
+    std::to_array<std::string_view>({"client_id", "deny", "dry_run", "format_version", "node_ids",
+                                     "prefix", "resource_name", "topic_id", "topics", "user"});
 
 // Arguments can become metadata, which every node stores.
 bool is_within_limits(const Json& json, int depth) {
@@ -43,6 +52,11 @@ Result<Arguments> Arguments::parse_object(const Json& object, std::string_view k
       return make_error(ErrorCode::kInvalidArgument,
                         "argument {:?} is unknown; known arguments: [{}]", member.key(),
                         known_names);
+    }
+    if (member.value().is_null() && std::ranges::count(kRestrictingNames, member.key()) > 0) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "argument {} is null; pass a value, or omit it for its default",
+                        member.key());
     }
     if (!is_within_limits(member.value(), 1)) {
       return make_error(ErrorCode::kInvalidArgument,

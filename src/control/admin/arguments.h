@@ -25,7 +25,8 @@ std::string serialize_json(const Json& json);
 // Typed access to the members of a JSON object, which must outlive it. null counts as absent.
 class Arguments {
  public:
-  // Refuses a member whose name is not in the space-separated list known_names.
+  // Refuses a member whose name is not in the space-separated list known_names, and null for
+  // one that restricts an operation.
   static Result<Arguments> parse_object(const Json& object, std::string_view known_names);
 
   const Json* find_json(std::string_view name) const;

@@ -59,27 +59,30 @@ Result<> apply_arguments(const ClusterView& view, const Arguments& arguments,
   return {};
 }
 
-// Returns the deleted topics, the oldest first, that must be purged before partitions are added.
-Result<std::vector<TopicId>> plan_partition_capacity(const ClusterMetadata& metadata,
-                                                     std::size_t added_count,
-                                                     std::uint32_t partition_count) {
+// A deleted topic counts until it is purged, because it can be restored.
+Result<> check_partition_capacity(const ClusterMetadata& metadata, std::size_t added_count,
+                                  std::uint32_t partition_count) {
   std::size_t total_count = added_count;
-  std::map<std::uint64_t, const Topic*> stopped_topics;
+  std::size_t deleted_count = 0;
+  const Topic* oldest_deleted = nullptr;
   for (const auto& [id, topic] : metadata.topics) {
     total_count += topic->is_internal() ? 0 : topic->partitions.size();
-    if (const auto& deletion = topic->config.deletion; deletion && deletion->has_stopped)
-      stopped_topics[deletion->version] = topic.get();
+    const std::optional<TopicDeletion>& deletion = topic->config.deletion;
+    if (!deletion) continue;
+    deleted_count += topic->partitions.size();
+    if (oldest_deleted == nullptr || deletion->version < oldest_deleted->config.deletion->version)
+      oldest_deleted = topic.get();
   }
-  std::vector<TopicId> purged_topics;
-  for (const auto& [version, topic] : stopped_topics) {
-    if (total_count <= kMaxClusterPartitionCount) break;
-    total_count -= topic->partitions.size();
-    purged_topics.push_back(topic->id);
-  }
-  if (total_count <= kMaxClusterPartitionCount) return purged_topics;
-  return make_error(ErrorCode::kInvalidArgument,
-                    "partitions={} would bring the cluster to {} partitions; the limit is {}",
-                    partition_count, total_count, kMaxClusterPartitionCount);
+  if (total_count <= kMaxClusterPartitionCount) return {};
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "partitions={} would bring the cluster to {} partitions; the limit is {}{}", partition_count,
+      total_count, kMaxClusterPartitionCount,
+      oldest_deleted == nullptr
+          ? ""
+          : fmt::format(". Deleted topics have {} of them; `vrlog topic delete {} --purge` removes "
+                        "the oldest for good",
+                        deleted_count, oldest_deleted->name));
 }
 
 // Stores topic, and adds the partitions that it lacks below partition_count.
@@ -96,12 +99,9 @@ Result<Json> store_topic(ClusterView& view, const TopicDefinition& topic,
   }
   MetadataDelta delta{.next_topic_id = std::max(metadata.next_topic_id, topic.id + 1),
                       .topics = {topic}};
-  std::vector<TopicId> purged_topics;
   if (partition_count > old_count || node_lists != nullptr) {
-    if (!topic.is_internal()) {
-      purged_topics =
-          TRY(plan_partition_capacity(metadata, partition_count - old_count, partition_count));
-    }
+    if (!topic.is_internal())
+      TRY(check_partition_capacity(metadata, partition_count - old_count, partition_count));
     for (const auto& node : view.list_nodes()) {
       // A new control primary learns within session_timeout which nodes are down.
       if (node_lists == nullptr && view.get_observation(node->id).liveness == Liveness::kUnknown)
@@ -116,10 +116,7 @@ Result<Json> store_topic(ClusterView& view, const TopicDefinition& topic,
         assignment.founding_branch = metadata.lineage->branch;
     }
   }
-  if (!is_dry_run) {
-    remove_topics(view, purged_topics);
-    view.change_metadata(std::move(delta));
-  }
+  if (!is_dry_run) view.change_metadata(std::move(delta));
   return make_topic_json(view, topic, partition_count);
 }
 

@@ -49,7 +49,12 @@ bool has_forgotten_names(const ClusterMetadata& metadata) {
   const auto known_count = std::ranges::count_if(metadata.topics, [](const auto& entry) {
     return !entry.second->is_internal() && !load_previous_name(entry.second->settings);
   });
-  return std::cmp_less(known_count, metadata.next_topic_id.value - kFirstUserTopic.value);
+  // A branch skips IDs, which no topic has had.
+  const Lineage& lineage = *metadata.lineage;
+  std::uint64_t issued_count = metadata.get_new_topic_id().value - lineage.first_topic_id.value;
+  for (const auto& [first, end] : lineage.earlier_topic_ids)
+    issued_count += end.value - first.value;
+  return std::cmp_less(known_count, issued_count);
 }
 
 // Whether a consumer of name may have a position in a topic other than the deleted one.

@@ -5,6 +5,7 @@
 
 #include <array>
 
+#include "base/log.h"
 #include "io/linux/linux_file.h"
 
 namespace vrlog::io {
@@ -67,6 +68,15 @@ class UringWriter final : public FileWriter {
         write.on_done({});
       } else if (status >= 0 || status == -EAGAIN || status == -ECANCELED || status == -EINTR ||
                  status == -ENOMEM) {
+        on_incomplete_(std::move(write));
+      } else if (status == -EINVAL || status == -EOPNOTSUPP || status == -EACCES ||
+                 status == -EPERM) {
+        // Linux before 5.6 lacks the opcode, and a security module can deny it. An error of the
+        // file itself recurs in the repeated write.
+        if (!std::exchange(has_failed_, true)) {
+          log_warning("event=writer_threads_selected reason={:?}",
+                      make_system_error("write with", "io_uring", -status).value().message);
+        }
         on_incomplete_(std::move(write));
       } else {
         write.on_done(

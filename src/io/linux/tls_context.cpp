@@ -51,7 +51,8 @@ Result<CertificateExpiry> verify_for_purpose(SSL_CTX* context, int purpose) {
   X509_STORE_CTX_set_purpose(verifier, purpose);
   if (X509_verify_cert(verifier) != 1) {
     const X509* invalid = X509_STORE_CTX_get_current_cert(verifier);
-    return make_error(ErrorCode::kInvalidArgument, "{:?}: {}",
+    const bool is_early = X509_STORE_CTX_get_error(verifier) == X509_V_ERR_CERT_NOT_YET_VALID;
+    return make_error(is_early ? ErrorCode::kUnavailable : ErrorCode::kInvalidArgument, "{:?}: {}",
                       get_common_name(*(invalid != nullptr ? invalid : certificate)),
                       X509_verify_cert_error_string(X509_STORE_CTX_get_error(verifier)));
   }

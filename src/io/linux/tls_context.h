@@ -43,7 +43,8 @@ class TlsContext : public std::enable_shared_from_this<TlsContext> {
   std::string get_certificate_name() const;
   // host is a DNS name or an IP address.
   bool is_valid_for_host(const std::string& host) const;
-  // Verifies it against ca_file at the current time, as a server's and as a client's.
+  // Verifies it against ca_file at the current time, as a server's and as a client's. Returns
+  // kUnavailable if a certificate is not valid yet.
   Result<CertificateExpiry> verify_chain() const;
 
   std::unique_ptr<TlsSession> create_server_session() const;

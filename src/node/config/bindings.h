@@ -52,7 +52,7 @@ inline FieldBinding bind_duration(Duration& field, Duration minimum, Duration ma
                     format_duration);
 }
 
-inline FieldBinding bind_text(std::string& field, std::string_view type_name = "TEXT") {
+inline FieldBinding bind_text(std::string& field, std::string_view type_name = kTextType) {
   const auto parse = [](std::string_view text) -> Result<std::string> {
     if (std::ranges::none_of(text, [](unsigned char code) { return code < ' '; })) {
       return std::string(text);

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <filesystem>
 #include <numeric>
+#include <regex>
 
 #include "io/disk.h"
 #include "node/config/config_file.h"
@@ -42,6 +43,15 @@ std::string resolve_paths(const Assignment& assignment) {
   return fmt::to_string(fmt::join(paths, ","));
 }
 
+// Refuses the text of a shell or a template, which would otherwise be taken literally.
+Result<> check_expansion(const std::string& text, std::string_view type_name) {
+  if (type_name != kTextType && type_name != kPathType && type_name != kPathListType) return {};
+  static const std::regex variable_pattern(R"((^|,)\s*~|(^|[,/])\$\w|\$[{(A-Z]|\{\{)");
+  if (!std::regex_search(text, variable_pattern)) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{:?} has a variable or a \"~\", which is not expanded; write its value", text);
+}
+
 Result<> apply_assignments(const Assignments& assignments, NodeConfig& config) {
   const std::vector<Setting> settings = bind_settings(config);
   for (const auto& [name, assignment] : assignments) {
@@ -63,7 +73,10 @@ Result<> apply_assignments(const Assignments& assignments, NodeConfig& config) {
     if (setting.field.type_name == kPathType && !text.empty()) {
       text = (std::filesystem::path(assignment.base_directory) / text).lexically_normal();
     }
-    if (const Result<> result = setting.field.parse_value(text); !result) {
+    const Result<> result = check_expansion(assignment.text, setting.field.type_name).and_then([&] {
+      return setting.field.parse_value(text);
+    });
+    if (!result) {
       return make_error(ErrorCode::kRefused, "{}: {}: {}", assignment.origin, name,
                         result.error().message);
     }
@@ -82,6 +95,9 @@ class ConfigResolver {
     NodeOptions& options = config_.options;
     if (options.node_id == NodeId{}) return refuse_setting("node_id", "is required");
     TRY(check_data_directories());
+    absl::StripAsciiWhitespace(&options.rack);
+    if (options.rack.empty() && assignments_.contains("rack"))
+      return refuse_setting("rack", "is empty; name the failure domain, or remove the setting");
     if (options.rack.empty()) options.rack = fmt::format("node-{}", options.node_id);
     if (options.storage.wal_size % io::kBlockSize != 0) {
       return refuse_setting("wal_size", "must be a multiple of 4KiB");

@@ -1,5 +1,7 @@
 #include "node/config/config_file.h"
 
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 #include <filesystem>
 #include <sstream>
@@ -31,6 +33,13 @@ Result<std::string> format_toml_value(const toml::node& value) {
                                      : "no setting takes a date or a time");
 }
 
+// Whether that line of content would be invalid also by itself, and quotes nothing.
+bool may_lack_quotes(std::string_view content, std::size_t line_number) {
+  const std::vector<std::string> lines = absl::StrSplit(std::string(content), '\n');
+  const std::string line = lines.at(std::min(line_number, lines.size()) - 1) + '\n';
+  return line.find_first_of("\"'[") == std::string::npos && !toml::parse(line);
+}
+
 }  // namespace
 
 Result<std::string> read_config_text(const std::string& path) {
@@ -54,10 +63,12 @@ Result<Assignments> parse_config_text(std::string_view content, const std::strin
     if (!cause.source().begin) {
       return make_error(ErrorCode::kRefused, "{}: {}", path, cause.description());
     }
-    return make_error(ErrorCode::kRefused,
-                      "{}:{}: {} (the file is UTF-8 TOML: text, durations and sizes need quotes, "
-                      "as in \"30d\" or \"1GiB\")",
-                      path, cause.source().begin.line, cause.description());
+    const std::size_t line_number = cause.source().begin.line;
+    return make_error(ErrorCode::kRefused, "{}:{}: {} (the file is UTF-8 TOML{})", path,
+                      line_number, cause.description(),
+                      may_lack_quotes(content, line_number)
+                          ? R"(: text, durations and sizes need quotes, as in "30d" or "1GiB")"
+                          : "");
   }
   Assignments assignments;
   for (const auto& [key, value] : document.table()) {

@@ -9,6 +9,7 @@
 
 namespace vrlog::node {
 
+inline constexpr std::string_view kTextType = "TEXT";
 inline constexpr std::string_view kPathType = "PATH";
 inline constexpr std::string_view kPathListType = "PATH,...";
 inline constexpr std::string_view kBooleanType = "BOOLEAN";

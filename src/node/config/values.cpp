@@ -4,6 +4,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/asio/ip/address.hpp>
 
+#include <algorithm>
 #include <array>
 #include <charconv>
 #include <cmath>
@@ -93,6 +94,10 @@ Result<std::uint64_t> parse_integer(std::string_view text, std::uint64_t minimum
 }
 
 Result<Duration> parse_duration(std::string_view text) {
+  if (trim_spaces(text).ends_with('M')) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{:?} can mean minutes or months; use the unit m or d", text);
+  }
   if (const auto quantity = parse_quantity(text, kDurationUnits)) return Duration(*quantity);
   return make_error(ErrorCode::kInvalidArgument,
                     "expected a duration with a unit (us, ms, s, m, h or d), found {:?}", text);
@@ -103,6 +108,11 @@ std::string format_duration(Duration duration) {
 }
 
 Result<std::uint64_t> parse_size(std::string_view text) {
+  if (trim_spaces(text).ends_with('b') && std::ranges::any_of(text, absl::ascii_isupper)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{:?} can mean bits or bytes; write the size in bytes, with a capital B",
+                      text);
+  }
   if (const auto quantity = parse_quantity(text, kSizeUnits)) return *quantity;
   return make_error(ErrorCode::kInvalidArgument,
                     "expected a size in B, KiB, MiB, GiB, TiB, KB, MB, GB or TB, found {:?}", text);

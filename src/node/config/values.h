@@ -15,11 +15,12 @@ namespace vrlog::node {
 Result<std::uint64_t> parse_integer(std::string_view text, std::uint64_t minimum,
                                     std::uint64_t maximum);
 
-// Accepts a number and a unit (us, ms, s, m, h or d), such as "30d" or "1.5 s".
+// Accepts a number and a unit (us, ms, s, m, h or d), such as "30d" or "1.5 s". Refuses "1M".
 Result<Duration> parse_duration(std::string_view text);
 std::string format_duration(Duration duration);
 
 // Accepts a byte count with an optional unit: B, KiB to TiB (powers of 1024) or KB to TB (of 1000).
+// Refuses a unit that is written as bits, such as "100Mb".
 Result<std::uint64_t> parse_size(std::string_view text);
 // Uses the largest binary unit that divides size, so parse_size returns the same value.
 std::string format_size(std::uint64_t size);

@@ -10,9 +10,9 @@ namespace {
 
 Result<> check_certificate(const NodeConfig& config, const io::TlsContext& context) {
   const NodeOptions& options = config.options;
-  const auto refuse_certificate = [&](const std::string& cause) {
-    return make_error(ErrorCode::kRefused, "tls_certificate_file={} {}",
-                      config.tls_certificate_file, cause);
+  const auto refuse_certificate = [&](const std::string& cause,
+                                      ErrorCode code = ErrorCode::kRefused) {
+    return make_error(code, "tls_certificate_file={} {}", config.tls_certificate_file, cause);
   };
   const std::string name = context.get_certificate_name();
   const std::string expected_name = net::make_certificate_name(options.node_id);
@@ -21,8 +21,12 @@ Result<> check_certificate(const NodeConfig& config, const io::TlsContext& conte
         "names {:?}, not {:?}; issue one for this node_id with `vrlog cert`", name, expected_name));
   }
   if (const auto chain = context.verify_chain(); !chain) {
+    // A supervisor must repeat a boot whose clock is early.
     return refuse_certificate(fmt::format("does not verify against tls_ca_file={}: {}",
-                                          config.tls_ca_file, chain.error().message));
+                                          config.tls_ca_file, chain.error().message),
+                              chain.error().code == ErrorCode::kUnavailable
+                                  ? ErrorCode::kUnavailable
+                                  : ErrorCode::kRefused);
   }
   std::map<std::string_view, std::string> hosts{{"admin", options.admin_advertised_address.host}};
   if (config.has_kafka_tls()) hosts["kafka"] = options.kafka_advertised_address.host;

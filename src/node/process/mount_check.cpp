@@ -3,7 +3,10 @@
 #include <mntent.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+#include <array>
 #include <filesystem>
+#include <optional>
 
 #include "io/linux/linux_event_loop.h"
 #include "node/process/preflight.h"
@@ -23,21 +26,55 @@ bool is_on_parent_device(const std::filesystem::path& mount_point) {
          status.st_dev == parent_status.st_dev;
 }
 
-std::vector<std::string> list_missing_mounts() {
-  std::vector<std::string> mount_points;
+struct OptionalMount {
+  std::filesystem::path mount_point;
+  // Empty unless it is a bind mount.
+  std::filesystem::path bind_source;
+};
+
+// Returns the entries of kMountTablePath that the machine can boot without.
+std::vector<OptionalMount> list_optional_mounts() {
+  std::vector<OptionalMount> mounts;
   FILE* table = ::setmntent(kMountTablePath, "r");
-  if (table == nullptr) return mount_points;
+  if (table == nullptr) return mounts;
   mntent entry{};
   std::array<char, 8192> line{};
+  const auto has_option = [&](const char* name) { return ::hasmntopt(&entry, name) != nullptr; };
   while (::getmntent_r(table, &entry, line.data(), line.size()) != nullptr) {
-    if (::hasmntopt(&entry, "nofail") == nullptr || ::hasmntopt(&entry, "bind") != nullptr)
-      continue;
     std::error_code error;
     const std::filesystem::path mount_point = std::filesystem::canonical(entry.mnt_dir, error);
-    if (!error && is_on_parent_device(mount_point)) mount_points.push_back(mount_point);
+    if (error || (!has_option("nofail") && !has_option("noauto"))) continue;
+    mounts.push_back(
+        {mount_point, has_option("bind") || has_option("rbind") ? entry.mnt_fsname : ""});
   }
   ::endmntent(table);
-  return mount_points;
+  return mounts;
+}
+
+bool is_missing(const OptionalMount& mount) {
+  if (mount.bind_source.empty()) return is_on_parent_device(mount.mount_point);
+  std::error_code error;
+  // A source that this user cannot reach shows nothing.
+  return !std::filesystem::equivalent(mount.bind_source, mount.mount_point, error) &&
+         error != std::errc::permission_denied;
+}
+
+// Returns a mount point that path needs, also through the source of a bind mount.
+std::optional<std::string> find_missing_mount(const std::filesystem::path& path,
+                                              std::vector<OptionalMount> mounts) {
+  std::error_code error;
+  const std::string directory = std::filesystem::canonical(path, error).string() + '/';
+  while (true) {
+    const auto found = std::ranges::find_if(mounts, [&](const OptionalMount& mount) {
+      return directory.starts_with(mount.mount_point.string() + '/');
+    });
+    if (found == mounts.end()) return std::nullopt;
+    const OptionalMount mount = *found;
+    mounts.erase(found);
+    if (is_missing(mount)) return mount.mount_point;
+    if (mount.bind_source.empty()) continue;
+    if (auto mount_point = find_missing_mount(mount.bind_source, mounts)) return mount_point;
+  }
 }
 
 }  // namespace
@@ -49,15 +86,13 @@ Result<> check_optional_mounts(const NodeOptions& options) {
         storage::read_node_record(io::get_linux_disk(), make_inspection_options(options, path));
     if (!record || *record) return {};
   }
-  for (const std::string& mount_point : list_missing_mounts()) {
-    for (const std::string& path : paths) {
-      std::error_code error;
-      if (!(std::filesystem::canonical(path, error).string() + '/').starts_with(mount_point + '/'))
-        continue;
+  const std::vector<OptionalMount> mounts = list_optional_mounts();
+  for (const std::string& path : paths) {
+    if (const std::optional<std::string> mount_point = find_missing_mount(path, mounts)) {
       return make_error(ErrorCode::kUnavailable,
                         "data_directory={} is empty, and {} is not mounted; mount it, or remove it "
                         "from {} if the node is new or its disk is gone",
-                        path, mount_point, kMountTablePath);
+                        path, *mount_point, kMountTablePath);
     }
   }
   return {};

@@ -6,6 +6,7 @@ import pytest
 
 from harness.admin_http import create_tls_context, read_metrics
 from harness.commands import VRLOG, run_command, wait_until
+from harness.preload import preload_library
 
 EXPIRY_METRIC = 'vrlog_certificate_expiry_timestamp_seconds{certificate="node"}'
 
@@ -33,6 +34,18 @@ def test_node_config_names_each_defect_of_a_certificate(tmp_path):
     assert "does not verify" in check_config(authority=tmp_path / "other")
     issue_certificate(tmp_path, "--validity=1s")
     assert "expired" in wait_until(check_config, "the expiry")
+
+
+def test_boot_before_validity_period_can_be_repeated(start_cluster, tmp_path, monkeypatch):
+    cluster = start_cluster(1, "--secure")
+    cluster.run_dev("kill", 1)
+    source_path = tmp_path / "later_clock.c"
+    source_path.write_text(f"long time(long* now) {{ long later = {int(time.time()) + 86400}; "
+                           "return now ? *now = later : later; }")
+    with monkeypatch.context() as environment:
+        preload_library(source_path, tmp_path, environment)
+        issue_certificate(cluster.tls_directory)
+    assert "not yet valid" in cluster.run_dev("start", 1, expected_status=1).stderr
 
 
 def test_renewal_keeps_the_hosts(tmp_path):

@@ -78,6 +78,16 @@ def test_only_node_upgrade_changes_the_binary_that_boots(package, start_cluster,
     assert not first_release.exists() and any((root / "var/lib/vrlog/data").iterdir())
 
 
+def test_upgrade_creates_no_data_directory_while_volume_is_not_mounted(package, tmp_path):
+    root = tmp_path / "root"
+    state_directory = root / "var/lib/vrlog"
+    run_dpkg(root, "--install", package)
+    state_directory.rename(tmp_path / "volume")
+    state_directory.mkdir()
+    run_dpkg(root, "--install", package)
+    assert not list(state_directory.iterdir())
+
+
 def test_installed_binaries_run_the_main_job_as_an_unprivileged_user(base_port):
     def run_installed(name, *arguments):
         run_command(prefix / "bin" / name, *arguments, cwd=prefix, **user)

@@ -83,6 +83,18 @@ TEST_F(ConfigTest, ErrorNamesFileLineAndCause) {
                              {"seeds = ['host']", "host:port"},
                              {"rack = ['a', 'b']", "found an array"},
                              {R"(rack = "a\nb")", "control character"},
+                             {"rack = ''", "is empty"},
+                             {"rack = ' '", "is empty"},
+                             {"rack = '${ZONE}'", "not expanded"},
+                             {"rack = 'rack-$ZONE'", "not expanded"},
+                             {"rack = '$zone'", "not expanded"},
+                             {"rack = '$(ZONE)'", "not expanded"},
+                             {"rack = '{{ zone }}'", "not expanded"},
+                             {"pid_file = '~/pid'", "not expanded"},
+                             {"pid_file = '$HOME/pid'", "not expanded"},
+                             {"data_directories = ['a', '~/b']", "not expanded"},
+                             {"transfer_rate = '100Mb'", "bits or bytes"},
+                             {"rereplication_delay = '1M'", "minutes or months"},
                              {"insecure = 'yes'", "true|false"},
                              {"node_id = 8", "redefine"},
                              {"[storage]", "top level"},
@@ -94,6 +106,22 @@ TEST_F(ConfigTest, ErrorNamesFileLineAndCause) {
   EXPECT_THAT(get_refusal(kMinimalFile, {{"node_id", "0"}}), HasSubstr("--node-id"));
   EXPECT_THAT(get_refusal("node_id = 1"), HasSubstr("data_directory is required"));
   EXPECT_THAT(get_refusal(std::string(2 << 20, '#')), HasSubstr("exceeds the limit"));
+}
+
+TEST_F(ConfigTest, StripsSpacesFromRackAndKeepsLiteralPathCharacters) {
+  const NodeConfig config =
+      load_text(kMinimalFile + "rack = ' rack a '\npid_file = './~/a$b'\n").value();
+  EXPECT_EQ(config.options.rack, "rack a");
+  EXPECT_EQ(config.pid_file, directory_.get_path("~/a$b"));
+  EXPECT_THAT(get_refusal(kMinimalFile, {{"rack", ""}}), HasSubstr("--rack: rack is empty"));
+}
+
+TEST_F(ConfigTest, DuplicateKeyGetsNoHintAboutQuotes) {
+  for (const char* lines :
+       {"node_id = 8\r\n", "rack = 'a'\nrack = 'b'", "seeds = []\nseeds = [\n]"}) {
+    EXPECT_THAT(get_refusal(kMinimalFile + lines),
+                AllOf(HasSubstr("redefine"), testing::Not(HasSubstr("quotes"))));
+  }
 }
 
 TEST_F(ConfigTest, DataDirectoriesAreResolvedAndDistinct) {

@@ -1,11 +1,21 @@
 #include <absl/strings/escaping.h>
 
 #include "control/leader_table.h"
+#include "control/policy/history.h"
 #include "control/primary/state_machine.h"
 #include "control_model/model_cluster.h"
 
 namespace vrlog::control {
 namespace {
+
+void delete_and_confirm(ModelCluster& cluster, const std::string& name) {
+  cluster.call_operation("topic.delete", {{"name", name}});
+  for (const int node : {1, 2, 3}) {
+    cluster.call_operation(
+        "topic.confirm_deletions",
+        {{"node_id", node}, {"metadata_version", cluster.get_metadata().version.value}});
+  }
+}
 
 TEST(Topics, RefuseInvalidArguments) {
   ModelCluster cluster(3, 3);
@@ -67,12 +77,7 @@ TEST(Topics, AreAlteredAndNeverReuseAnId) {
 TEST(TopicPurge, RefusesTheNameOfBothALiveAndADeletedTopic) {
   ModelCluster cluster(3, 3);
   cluster.create_topic("t", 1, 3);
-  cluster.call_operation("topic.delete", {{"name", "t"}});
-  for (const int node : {1, 2, 3}) {
-    cluster.call_operation(
-        "topic.confirm_deletions",
-        {{"node_id", node}, {"metadata_version", cluster.get_metadata().version.value}});
-  }
+  delete_and_confirm(cluster, "t");
   cluster.create_topic("t", 1, 3);
   const std::string deleted_name = fmt::format("@deleted:t:{}", kFirstUserTopic);
   for (const bool is_forced : {false, true}) {
@@ -85,6 +90,56 @@ TEST(TopicPurge, RefusesTheNameOfBothALiveAndADeletedTopic) {
   EXPECT_NE(cluster.get_metadata().find_topic("t"), nullptr);
   cluster.call_operation("topic.delete", {{"name", "t"}, {"purge", true}});
   EXPECT_EQ(cluster.get_metadata().find_topic("t"), nullptr);
+}
+
+TEST(TopicPurge, IsNeverCausedByThePartitionLimit) {
+  ModelCluster cluster(3, 3);
+  cluster.create_topic("orders", 1, 1);
+  delete_and_confirm(cluster, "orders");
+  for (const std::uint32_t count : {10'000, 9'999, 9'998, 9'997, 9'996, 9})
+    cluster.create_topic(fmt::format("filler{}", count), count, 1);
+  const std::string deleted_name = fmt::format("@deleted:orders:{}", kFirstUserTopic);
+  const std::string command = fmt::format("topic delete {} --purge", deleted_name);
+  EXPECT_TRUE(has_error(cluster.try_operation("topic.create", {{"name", "scratch"}}),
+                        ErrorCode::kInvalidArgument, command));
+  EXPECT_TRUE(
+      has_error(cluster.try_operation("topic.alter", {{"name", "filler9"}, {"partitions", 10}}),
+                ErrorCode::kInvalidArgument, command));
+  cluster.call_operation("topic.delete", {{"name", deleted_name}, {"purge", true}});
+  cluster.create_topic("scratch", 1, 1);
+}
+
+TEST(TopicUndelete, TakesNewNameBelowFormat7UnlessNameWasReleased) {
+  ModelCluster cluster(3, 3);
+  for (const char* name : {"first", "second", "third"}) {
+    // As after a cold start of the control group.
+    start_branch(cluster.view, 12'345);
+    cluster.create_topic(name, 1, 3);
+    delete_and_confirm(cluster, name);
+  }
+  cluster.call_operation("topic.undelete", {{"name", "first"}, {"new_name", "first-old"}});
+  EXPECT_TRUE(has_error(
+      cluster.try_operation("topic.undelete", {{"name", "second"}, {"new_name", "first"}}),
+      ErrorCode::kFailedPrecondition, "may have had the name"));
+}
+
+TEST(Arguments, RefuseNullThatWouldWidenAnOperation) {
+  ModelCluster cluster(3, 3);
+  const Json grant{
+      {"name", "app"}, {"create_user", true}, {"resource", "topic"}, {"rights", {"read"}}};
+  const std::vector<std::tuple<const char*, Json, const char*>> cases{
+      {"user.grant", grant, "resource_name"},
+      {"user.grant", grant, "prefix"},
+      {"user.grant", grant, "deny"},
+      {"upgrade.finalize", Json::object(), "topics"},
+      {"topic.delete", {{"name", "t"}}, "topic_id"},
+      {"quota.delete", {{"user", "app"}}, "client_id"}};
+  for (auto [operation, arguments, name] : cases) {
+    arguments[name] = nullptr;
+    EXPECT_TRUE(has_error(cluster.try_operation(operation, arguments), ErrorCode::kInvalidArgument,
+                          fmt::format("{} is null", name)));
+  }
+  EXPECT_EQ(cluster.get_metadata().find_user("app"), nullptr);
 }
 
 TEST(Partitions, AreSealedOnlyWithoutAMajority) {
