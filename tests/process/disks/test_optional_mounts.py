@@ -46,7 +46,7 @@ def test_bind_entry_must_be_mounted(cluster, tmp_path, options):
             "start", 1, expected_status=1).stderr
         assert not list(directory.iterdir())
         with mount_path(directory, "--rbind", source):
-            cluster.run_dev("start", 1)
+            cluster.run_dev("up")
 
 
 def test_source_of_bind_entry_must_be_mounted(cluster, tmp_path):
