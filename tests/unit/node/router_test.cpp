@@ -8,6 +8,7 @@
 
 #include "environment/world.h"
 #include "format/features.h"
+#include "node/assignment/group_types.h"
 #include "partition/requests.h"
 #include "replica/host/admission_queue.h"
 
@@ -25,7 +26,7 @@ io::Address make_address(NodeId node) { return {fmt::format("node-{}", node), 90
 // The production router and admission queue on a real peer network. The test acts as the primary.
 struct RoutingNode final : net::PeerHost, RequestHandler {
   RoutingNode(environment::World& world, NodeId id)
-      : options{.node_id = id},
+      : options{{.node_id = id}},
         process(world.add_machine(make_address(id).host).start_process()),
         network(net::PeerNetwork::create_network(
             {.cluster_id = ClusterId{1}, .node_id = id, .process_id = net::ProcessId{id.value}}, {},
@@ -34,7 +35,7 @@ struct RoutingNode final : net::PeerHost, RequestHandler {
         exchange(id, process.get_loop(), peers, *this),
         router({options, process.get_loop(), exchange,
                 [](GroupId) { return std::vector{NodeId{1}, NodeId{2}, NodeId{3}}; }}),
-        admission(id) {
+        admission(id, group_type) {
     exchange.connect_shards({&exchange});
     CHECK(network->start_listening(make_address(id)));
   }
@@ -65,9 +66,10 @@ struct RoutingNode final : net::PeerHost, RequestHandler {
   }
 
   NodeOptions options;
+  PartitionGroupType group_type{options};
   environment::Process& process;
   std::unique_ptr<net::PeerNetwork> network;
-  PeerSender peers;
+  net::PeerSender peers;
   RequestExchange exchange;
   Router router;
   AdmissionQueue admission;
@@ -79,9 +81,13 @@ struct RoutingCluster {
   }
 
   // Node 1 submits an ordered request whose offset_count is its index.
-  void submit_request(Buffer body = {}) {
+  void submit_request(Buffer body = {}, vsr::Requester requester = {}) {
     nodes[0].router.submit_request(
-        kGroup, {.offset_count = submitted_count++, .is_ordered = true, .body = std::move(body)},
+        kGroup,
+        {.offset_count = submitted_count++,
+         .is_ordered = true,
+         .body = std::move(body),
+         .requester = requester},
         [this](const vsr::Reply& reply) { outcomes.push_back(reply.outcome); });
   }
 
@@ -332,6 +338,64 @@ TEST(Router, ReportsNotExecutedWhenNoPrimaryAppears) {
   EXPECT_THAT(cluster.outcomes, ElementsAre());
   cluster.world.run_for(2s);
   EXPECT_THAT(cluster.outcomes, ElementsAre(Outcome::kNotExecuted, Outcome::kNotExecuted));
+}
+
+// The parameter is the primary, which is node 1 itself or another node.
+class SlowPrimary : public testing::TestWithParam<std::uint32_t> {
+ protected:
+  SlowPrimary() { cluster.elect_primary(GetParam()); }
+
+  void complete_requests() {
+    cluster.world.run_for(100ms);
+    cluster.execute_requests(SIZE_MAX);
+    cluster.world.run_for(100ms);
+  }
+
+  RoutingCluster cluster;
+};
+
+TEST_P(SlowPrimary, RequestWaitsForItsOwnTimeoutAlsoThroughAHandover) {
+  cluster.submit_request({}, {1, 30s});
+  cluster.world.run_for(20s);
+  cluster.elect_primary(3);
+  cluster.world.run_for(9s);
+  complete_requests();
+  EXPECT_THAT(cluster.outcomes, ElementsAre(Outcome::kCompleted));
+}
+
+TEST_P(SlowPrimary, ExpiryFailsOnlyTheLaterRequestsOfItsConnection) {
+  cluster.submit_request({}, {1, 10s});
+  cluster.submit_request({}, {2, 30s});
+  cluster.submit_request({}, {1, 30s});
+  cluster.world.run_for(9900ms);
+  EXPECT_THAT(cluster.outcomes, ElementsAre());
+  cluster.world.run_for(300ms);
+  EXPECT_THAT(cluster.outcomes, ElementsAre(Outcome::kUnknown, Outcome::kUnknown));
+  complete_requests();
+  EXPECT_THAT(cluster.outcomes,
+              ElementsAre(Outcome::kUnknown, Outcome::kUnknown, Outcome::kCompleted));
+}
+
+TEST_P(SlowPrimary, ExpiredRequestIsNotResubmitted) {
+  cluster.submit_request({}, {1, 10s});
+  cluster.submit_request({}, {2, 30s});
+  cluster.world.run_for(11s);
+  cluster.elect_primary(3);
+  complete_requests();
+  EXPECT_THAT(cluster.outcomes, ElementsAre(Outcome::kUnknown, Outcome::kCompleted));
+  EXPECT_THAT(cluster.executed, ElementsAre(1));
+}
+
+INSTANTIATE_TEST_SUITE_P(Primaries, SlowPrimary, testing::Values(1, 2));
+
+TEST(Router, RequestWaitsOnlyTheHoldTimeoutForASilentPrimary) {
+  RoutingCluster cluster;
+  cluster.elect_primary(2);
+  cluster.submit_request({}, {1, 30s});
+  cluster.world.run_for(8s);
+  cluster.nodes[1].process.set_paused(true);
+  cluster.world.run_for(5100ms);
+  EXPECT_THAT(cluster.outcomes, ElementsAre(Outcome::kUnknown));
 }
 
 TEST(Router, NeverResubmitsRequestWhosePrimaryDied) {
