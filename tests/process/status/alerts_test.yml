@@ -1,5 +1,5 @@
 # Unit tests of the alert rules, for `promtool test rules`.
-rule_files: [../../packaging/alerts.yml]
+rule_files: [../../../packaging/alerts.yml]
 evaluation_interval: 5m
 
 tests:

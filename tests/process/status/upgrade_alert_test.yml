@@ -1,5 +1,5 @@
 # Separate from alerts_test.yml, whose evaluation_interval would make ten days slow.
-rule_files: [../../packaging/alerts.yml]
+rule_files: [../../../packaging/alerts.yml]
 evaluation_interval: 1h
 
 tests:

@@ -6,8 +6,7 @@ import os
 from confluent_kafka import Consumer, Producer
 from confluent_kafka.admin import AdminClient, ConfigResource, NewPartitions, NewTopic
 
-from harness.clients.drivers.python_driver import (BOOTSTRAP, SECURITY, is_input_open, print_event,
-                                                   read_values, run_command)
+from python_driver import BOOTSTRAP, SECURITY, is_input_open, print_event, read_values, run_command
 
 CONFIG = {"bootstrap.servers": BOOTSTRAP, **json.loads(os.environ.get("LIBRDKAFKA_CONFIG", "{}"))}
 if SECURITY:

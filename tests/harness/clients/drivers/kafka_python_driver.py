@@ -2,9 +2,8 @@
 
 from kafka.admin import ConfigResource, NewPartitions, NewTopic
 
-from harness.clients.drivers.python_driver import (BOOTSTRAP, SECURITY, is_input_open, print_event,
-                                                   read_values, run_command)
 from kafka import ConsumerRebalanceListener, KafkaAdminClient, KafkaConsumer, KafkaProducer
+from python_driver import BOOTSTRAP, SECURITY, is_input_open, print_event, read_values, run_command
 
 CONFIG = {"bootstrap_servers": BOOTSTRAP}
 if SECURITY:
