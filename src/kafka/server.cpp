@@ -58,7 +58,7 @@ class ShardServer final : public Server, public ConnectionOwner {
       : context_(options, loop, router, backend) {}
 
   void adopt_socket(std::unique_ptr<io::Socket> socket) override {
-    if (*context_.options.node_connection_count >= context_.options.max_connection_count) {
+    if (!reserve_connection()) {
       return refuse_connection(
           fmt::format("the node has the {} connections that max_connection_count allows",
                       context_.options.max_connection_count));
@@ -132,6 +132,17 @@ class ShardServer final : public Server, public ConnectionOwner {
   }
 
  private:
+  // Counts the next connection in one atomic step, because other loops adopt sockets concurrently.
+  bool reserve_connection() {
+    std::atomic_uint64_t& node_count = *context_.options.node_connection_count;
+    std::uint64_t count = node_count;
+    do {
+      if (count >= context_.options.max_connection_count) return false;
+    } while (!node_count.compare_exchange_weak(count, count + 1));
+    ++context_.statistics.connection_count;
+    return true;
+  }
+
   void update_connection_count() {
     const std::uint64_t count = connections_.size();
     *context_.options.node_connection_count +=
