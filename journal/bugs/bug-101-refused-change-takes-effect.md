@@ -8,6 +8,6 @@
   turns each error into `timeout`. The same mistake was in three more places: the control primary called a change not executed
   when an earlier of several entries held it, the HTTP server answered 503 for a request that it had dropped, and `upgrade.revert`
   was repeated although a repetition goes back one more version.
-- **Test:** `tests/process/topics/test_unknown_outcome.py`; `ChangeOutcome.*` runs each changing control operation against a lost
+- **Test:** `PausedControlBackups.ChangeThatAwaitsThemHasUnknownOutcome`; `ChangeOutcome.*` runs each changing control operation against a lost
   reply, a change of primary and a paused node.
 - **Cost:** Some calls that changed nothing get `timeout`. The last attempt can end up to 2 s after `admin_timeout`.

@@ -13,7 +13,7 @@ It keeps the longer enforced limit of the two histories for `record_deletion_del
 
 ## Test
 
-`tests/process/restore/test_recover_metadata_retention.py`.
+`RecoveredMetadata.ShorterRetentionCanBeUndone`.
 
 ## Cost
 

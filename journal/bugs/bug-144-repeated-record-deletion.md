@@ -7,6 +7,6 @@
   request.
 - **Fix:** A deletion is sent like a batch without idempotence: at most once, and not after an interruption of its node. A
   proposed one gets a retriable error, so only a waiting client repeats it.
-- **Test:** `tests/process/topics/test_repeated_record_deletion.py`.
+- **Test:** `DeposedPrimary.RepeatsNoDeletionAfterItsRecordsWereRestored`.
 - **Cost:** Clients see a retriable error where the node used to retry. An unknown outcome also fails the appends that the same
   shard has pending for the partition.

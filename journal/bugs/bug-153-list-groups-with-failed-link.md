@@ -7,6 +7,6 @@
 - **Fix:** A node answers `COORDINATOR_NOT_AVAILABLE` while a peer that lists groups is silent to it and not reported down, and for 2 s
   afterwards. Metadata without topics omits no silent node, because Java keeps that list of brokers when it repeats ListGroups.
   Listing the peer's groups as well was rejected by reasoning: a client that does ask the peer would get them twice.
-- **Test:** `tests/process/consumers/test_list_groups_with_failed_link.py`.
+- **Test:** `FailedBackupLink.ListingOfGroupsIsCompleteOrFails`.
 - **Cost:** ListGroups fails for about 12 s after a link fails. Beside a silent node it fails until the control group reports that
   node, so for as long as there is no control quorum. A client that keeps an old list of brokers still has bug 227.

@@ -6,7 +6,7 @@
 - **Fix:** A long poll reports the offsets that the connection received within the last 10 s, as it does for an adopted wait. Otherwise
   the response waits until the partition has been silent for 1 s, and gives it `NOT_LEADER_OR_FOLLOWER`. Two options were rejected by
   reasoning: Java discards a full response that omits a partition, and an error after 20 ms would make kafkajs rejoin in rolls.
-- **Test:** `tests/process/consumers/test_fetch_without_offsets.py`; `Fetch.ReportsRecentOffsetsOfLatePartitionAndThenAnError`.
+- **Test:** `PausedPrimary.LatePartitionHasOffsetsOrError`; `Fetch.ReportsRecentOffsetsOfLatePartitionAndThenAnError`.
   `Fetch.IsNotDelayedByPartitionWithoutPrimary` expected no error for the silent partition, and now expects one, with the same timing.
 - **Cost:** A partition without a primary can delay the others of a connection once, by up to 1 s. A connection keeps the latest offsets of
   each partition.

@@ -5,5 +5,5 @@
 - **Cause:** A node that knew no leader listed all reachable replicas, and without a control quorum it kept the last list.
 - **Fix:** Without a known leader the ISR is empty, except for a topic that the node has seen being created. Without a control
   session, a backup that has been down since the last confirmation is omitted.
-- **Test:** `tests/process/membership/test_empty_member_in_isr.py`.
+- **Test:** `InSyncReplicas.OmitWipedMemberWithoutControlQuorum`.
 - **Cost:** Without a control quorum, a restarted backup stays out of the ISR although it has caught up.

@@ -9,5 +9,5 @@
   primary of any release. A primary clears the flag while a `kReconfigure` entry is uncommitted, which protects replicas of older
   releases. It also delays the other users of the flag: a new incarnation, the refill of an unusable replica and the archiving of
   a fork.
-- **Test:** `tests/process/membership/test_superseded_move.py`.
+- **Test:** `SupersededMove.LearnersKeepReplicasWhileItsEntryCanCommit`.
 - **Cost:** a dropped replica keeps its disk space for as long as its group cannot commit.

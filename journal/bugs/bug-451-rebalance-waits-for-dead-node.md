@@ -4,5 +4,5 @@
 - **Symptom:** The rebalance still ran after `rereplication_delay`.
 - **Cause:** A pending move was dropped only if its destination was being decommissioned.
 - **Fix:** It is also dropped once that node has been down for `rereplication_delay`.
-- **Test:** `tests/regressions/test_451_*.py`.
+- **Test:** `RebalanceToLostNode.EndsAfterRereplicationDelay`.
 - **Cost:** None known.

@@ -1,5 +1,6 @@
 """Groups whose replicas have different histories."""
 
+import contextlib
 import signal
 
 from harness.commands import VRLOG, run_command, wait_until
@@ -25,13 +26,10 @@ def fork_history(cluster, absence):
     with node_faults.stop_nodes(cluster, [1]):
         backup = Backup(cluster.get_data_directory(1), "rsync_inplace")
     append_batches(cluster, LOST)
+    # Node 2 gets the last commit, and the registration of node 1, so that the metadata forks too.
+    cluster.wait_until_idle([1, 2])
     wait_until(lambda: cluster.list_replicas(2, "events")[0]["end_offset"] == len(SHARED + LOST),
                "the commit on node 2")
-    # The metadata forks too only if node 2 has the registration of node 1.
-    wait_until(lambda: cluster.call_node(1, "node.status")["is_registered"], "the registration")
-    version = cluster.call_node(1, "node.status")["metadata_version"]
-    wait_until(lambda: cluster.call_node(2, "node.status")["metadata_version"] >= version,
-               f"metadata {version=} on node 2")
     if absence == "pause":
         node_faults.send_signal(cluster, [2], signal.SIGSTOP)
     else:
@@ -41,6 +39,21 @@ def fork_history(cluster, absence):
     clear_machine_memory(cluster, [1])
     cluster.run_dev("start", 1, 3)
     append_batches(cluster, NEW)
+
+
+def resume_node_2(cluster):
+    """Returns once node 1, whose rollback node 2 remembers, has restarted and votes again.
+
+    As a restored member, it starts a view only while node 2 runs.
+    """
+    def is_voting():
+        with contextlib.suppress(ConnectionError):
+            replicas = cluster.call_node(1, "node.status").get("replicas")
+            return replicas and all(item["role"] in ("primary", "backup") for item in replicas)
+
+    node_faults.send_signal(cluster, [2], signal.SIGCONT)
+    wait_until(lambda: "is_restored=true" in cluster.read_log(1), "the restart of node 1")
+    wait_until(is_voting, "a view with node 1")
 
 
 def wait_for_fork_report(cluster):

@@ -1,11 +1,10 @@
 """A Fetch that does not wait gets current offsets or an error, also from a deposed primary."""
 
 import pytest
-from kafka.protocol.fetch import FetchRequest
 
 from harness.faults.network import add_reverse_links, drop_packets, make_links
 from harness.faults.node_faults import pause_nodes
-from harness.scenarios.appends import append_values, delete_records
+from harness.scenarios.appends import append_values
 
 pytestmark = pytest.mark.bug(208)
 
@@ -21,18 +20,3 @@ def test_resumed_primary_reports_no_stale_offsets(start_fault_cluster, connect_c
             client.send_fetch({0: 0})
         result = client.read_fetch()[0]
     assert result.error != 0 or result.high_watermark > last_offset
-
-
-def test_waiting_fetch_of_deposed_primary_has_no_deleted_record(start_fault_cluster,
-                                                                connect_client):
-    cluster = start_fault_cluster(partition_count=1, has_private_network=True)
-    append_values(cluster, 1, [b"deleted"])
-    primary_id = cluster.get_primary("events")
-    client = connect_client(cluster, primary_id)
-    with drop_packets(cluster, add_reverse_links(make_links([primary_id], cluster.node_ids))):
-        with pause_nodes(cluster, [primary_id]):
-            delete_records(connect_client(cluster, primary_id % 3 + 1), 1)
-            client.send_request(
-                FetchRequest[5](-1, 500, 1, 1 << 20, 0, [("events", [(0, 0, -1, 1 << 20)])]))
-        results = client.read_fetch().values()
-    assert not any(result.values for result in results)

@@ -1,7 +1,5 @@
 """Nodes that are cut off from the control group."""
 
-import time
-
 import pytest
 
 from harness.commands import run_command, wait_until
@@ -26,39 +24,12 @@ def cluster(start_fault_cluster):
     return cluster
 
 
-def test_outdated_retention_deletes_nothing(cluster):
-    with drop_packets(cluster, LINKS):
-        wait_until(lambda: cluster.call_node(1, "cluster.status")["live_node_count"] == 1,
-                   "the end of the sessions")
-        cluster.run_admin("topic", "alter", "events", "--config=retention.ms=30d",
-                          node_id=CONTROL_NODE_ID)
-        wait_until(lambda: append_record(cluster, 2, b"retained") == 0, "an append")
-        time.sleep(2)
-        with node_faults.kill_nodes(cluster, REPLICA_IDS):
-            pass
-        wait_until(lambda: append_record(cluster, 2) == 0, "an append after boot")
-        time.sleep(2)
-    cluster.wait_until_recovered()
-    assert cluster.consume_lines("events")[:1] == ["retained"]
-
-    cluster.run_admin("topic", "alter", "events", "--config=retention.ms=1000", "--force")
-    wait_until(lambda: cluster.list_replicas(2, "events")[0]["start_offset"] > 0, "retention")
-
-
 def seal_partition(cluster):
     """Returns the nodes that did not confirm the seal."""
     response = cluster.query_admin("partition", "seal", "events", 0, "--force",
                                    node_id=CONTROL_NODE_ID)
     assert response["is_sealed"]
     return response["unsealed_nodes"]
-
-
-def test_one_sealed_backup_seals_a_majority_without_a_control_session(cluster):
-    primary_id = cluster.get_primary("events")
-    cut_off_ids = sorted([primary_id, min(set(REPLICA_IDS) - {primary_id})])
-    with drop_packets(cluster, add_reverse_links(make_links([CONTROL_NODE_ID], cut_off_ids))):
-        assert seal_partition(cluster) == cut_off_ids
-        wait_until(lambda: append_record(cluster, primary_id) == POLICY_VIOLATION, "the seal")
 
 
 def test_returning_primary_acknowledges_nothing_through_a_sealed_survivor(cluster):

@@ -1,7 +1,5 @@
 """Replicas that are cut off from the control group acknowledge nothing after a confirmed change."""
 
-import time
-
 import pytest
 
 from harness.commands import wait_until
@@ -9,7 +7,6 @@ from harness.faults.network import add_reverse_links, drop_packets, make_links
 from harness.faults.produce_connection import append_record
 from harness.scenarios.cluster_setups import start_with_separate_control_node
 from harness.scenarios.refusals import wait_for_refusal
-from harness.symptoms import check_symptom
 
 pytestmark = pytest.mark.bug(119)
 
@@ -33,17 +30,3 @@ def test_change_is_confirmed_only_after_the_last_append(start_fault_cluster, com
             1, "topic.check_deletion", topic_id=topic_id), "the confirmation of the deletion")
         assert append_record(cluster, 2) != 0
     assert all(append_record(cluster, 2) != 0 for _ in range(5))
-
-
-@pytest.mark.known_bug(119)
-def test_purged_topic_acknowledges_no_append(start_fault_cluster):
-    cluster = start_with_separate_control_node(start_fault_cluster)
-    with drop_packets(cluster, add_reverse_links(make_links([1], [2, 3, 4]))):
-        cluster.run_admin("topic", "delete", "events", "--purge", "--force", node_id=1)
-        # A pause of a member causes refusals too, so a few attempts show nothing.
-        deadline = time.monotonic() + 30
-        while time.monotonic() < deadline:
-            error = append_record(cluster, 2)
-            with check_symptom():
-                assert error != 0, "the append was acknowledged"
-            time.sleep(0.05)

@@ -2,7 +2,6 @@
 
 import base64
 import json
-import signal
 
 import pytest
 
@@ -11,7 +10,7 @@ from harness.commands import VRLOG, run_command, wait_until
 from harness.faults import node_faults
 from harness.releases.release_binaries import PREVIOUS_RELEASE
 from harness.scenarios.forks import (LOST, NEW, SHARED, append_batches, fork_history,
-                                     wait_for_fork_report)
+                                     resume_node_2, wait_for_fork_report)
 from harness.scenarios.formats import revert_to_format
 
 
@@ -21,7 +20,7 @@ def test_operator_keeps_both_histories(start_fault_cluster, absence):
                                   boot_wait="200ms", checkpoint_interval="1h")
     fork_history(cluster, absence)
     if absence == "pause":
-        node_faults.send_signal(cluster, [2], signal.SIGCONT)
+        resume_node_2(cluster)
     else:
         cluster.start_node(2)
     wait_for_fork_report(cluster)
