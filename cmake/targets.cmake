@@ -14,12 +14,27 @@ function(vrlog_add_library name)
 endfunction()
 
 # Declares the GoogleTest executable <name>_test from every source file in the current directory.
+# The remaining arguments are its libraries. SHARD_COUNT splits it into that many ctest tests.
 function(vrlog_add_unit_test name)
+  cmake_parse_arguments(PARSE_ARGV 1 argument "" SHARD_COUNT "")
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name}_test ${sources})
-  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main rapidcheck)
-  add_test(NAME ${name}_test COMMAND ${name}_test)
-  set_tests_properties(${name}_test PROPERTIES FAIL_REGULAR_EXPRESSION " SKIPPED ;DISABLED TEST")
+  target_link_libraries(${name}_test PRIVATE ${argument_UNPARSED_ARGUMENTS}
+                        GTest::gmock GTest::gtest_main rapidcheck)
+  if(NOT argument_SHARD_COUNT)
+    set(argument_SHARD_COUNT 1)
+  endif()
+  math(EXPR last_index "${argument_SHARD_COUNT} - 1")
+  foreach(index RANGE ${last_index})
+    set(test_name ${name}_test)
+    if(last_index GREATER 0)
+      string(APPEND test_name _${index})
+    endif()
+    add_test(NAME ${test_name} COMMAND ${name}_test)
+    set_tests_properties(${test_name} PROPERTIES
+      FAIL_REGULAR_EXPRESSION " SKIPPED ;DISABLED TEST"
+      ENVIRONMENT "GTEST_TOTAL_SHARDS=${argument_SHARD_COUNT};GTEST_SHARD_INDEX=${index}")
+  endforeach()
 endfunction()
 
 # Makes each text file available to target as a string literal: #include "embedded/<file name>.inc".

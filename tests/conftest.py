@@ -4,8 +4,9 @@ import pytest
 
 from harness.symptoms import SymptomError
 
-pytest_plugins = [f"harness.fixtures.{name}"
-                  for name in ("clients", "clusters", "faults", "mirror", "releases")]
+pytest_plugins = ["harness.scheduling",
+                  *(f"harness.fixtures.{name}"
+                    for name in ("clients", "clusters", "faults", "mirror", "releases"))]
 
 
 def fail_if_skipped(report):

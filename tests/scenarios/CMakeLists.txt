@@ -1,1 +1,1 @@
-vrlog_add_unit_test(scenarios vrlog_control_model vrlog_node vrlog_environment)
+vrlog_add_unit_test(scenarios vrlog_control_model vrlog_node vrlog_environment SHARD_COUNT 12)
