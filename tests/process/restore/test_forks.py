@@ -62,6 +62,7 @@ def test_replica_keeps_its_records_beside_the_previous_release(start_fault_clust
     cluster.run_dev("kill", 2)
     cluster.run_dev("start", "--binary", VRLOG, 2)
     wait_for_fork_report(cluster)
+    cluster.run_admin("cluster", "recover-metadata", node_id=2)
     salvage = ["partition", "salvage", "events", 0, "--to", "lost", "--bootstrap",
                cluster.bootstrap]
     assert "--from-node" in cluster.run_admin(*salvage, "--force", expected_status=1).stderr
