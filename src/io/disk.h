@@ -66,6 +66,8 @@ class File {
   // Returns the first position at which a write needs disk space.
   virtual Result<std::uint64_t> find_first_hole() { return get_size(); }
   virtual Result<FileIdentity> get_identity() = 0;
+  // True once no path names the file. It does no I/O, so an event loop may call it.
+  virtual bool is_unlinked() const = 0;
   virtual Result<FileTimes> get_times() { return {}; }
 };
 

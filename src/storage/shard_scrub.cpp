@@ -32,31 +32,38 @@ bool is_file_replaced(io::Disk& disk, const std::string& path, io::FileIdentity 
   return file && (*file == nullptr || (*file)->get_identity().value_or(expected) != expected);
 }
 
-// No boot reads what is written to a WAL that has lost its path, so its disk must fail. The purge
-// first stores the applied entries in checkpoints, because the other members may have the same
-// damage.
-void verify_wal_identity(StoreContext& context, io::DiskQueue& queue, WalReclaimer& reclaimer) {
-  const std::string path = get_wal_path(context.path);
-  const io::FileIdentity expected{context.record.wal_inode, context.record.wal_birth_time_ns};
-  queue.submit_job(
-      [path, expected](io::Disk& disk) { return is_file_replaced(disk, path, expected); },
-      [&context, &reclaimer, path](bool is_replaced) {
-        if (!is_replaced || context.is_stopped()) return;
-        reclaimer.purge_wal([&context, path] {
-          context.listener.handle_fatal_error(
-              make_error(ErrorCode::kIo, "path={} was deleted or replaced while it was open", path)
-                  .value());
-        });
+}  // namespace
+
+// It also finds a WAL that was renamed, or deleted while the shard wrote nothing.
+void ShardStore::verify_wal_identity() {
+  const io::FileIdentity expected{context_.record.wal_inode, context_.record.wal_birth_time_ns};
+  scrub_queue_->submit_job(
+      [path = get_wal_path(context_.path), expected](io::Disk& disk) {
+        return is_file_replaced(disk, path, expected);
+      },
+      [this](bool is_replaced) {
+        if (is_replaced) handle_lost_wal();
       });
 }
 
-}  // namespace
+// No boot reads what is written to a WAL that has lost its path, so its disk must fail. The purge
+// first stores the applied entries in checkpoints, because the other members may have the same
+// damage.
+void ShardStore::handle_lost_wal() {
+  if (std::exchange(is_wal_lost_, true) || context_.is_stopped()) return;
+  reclaimer_.purge_wal([this] {
+    context_.listener.handle_fatal_error(
+        make_error(ErrorCode::kIo, "path={} was deleted or replaced while it was open",
+                   get_wal_path(context_.path))
+            .value());
+  });
+}
 
 void ShardStore::scrub_wal(std::size_t max_size, Function<void(std::size_t)> on_done) {
   const WalGeometry geometry = context_.wal.get_geometry();
   if (scrub_range_.end == 0) {
     scrub_range_.end = context_.wal.get_durable_position();
-    verify_wal_identity(context_, *scrub_queue_, reclaimer_);
+    verify_wal_identity();
   }
   const WalPosition start = std::max(scrub_range_.start, context_.wal.get_tail());
   if (start >= scrub_range_.end || context_.is_closing) {

@@ -367,9 +367,9 @@ void ShardStore::handle_wal_progress() {
   if (context_.wal.is_full() || context_.options.should_always_overflow) overflow_.request_space();
   notify_backlog_cleared();
   continue_closing();
-  if (std::exchange(notified_sequence_, sequence) < sequence) {
-    context_.listener.handle_entries_durable(sequence);
-  }
+  if (std::exchange(notified_sequence_, sequence) == sequence) return;
+  if (context_.wal.is_unlinked()) handle_lost_wal();
+  if (!is_wal_lost_) context_.listener.handle_entries_durable(sequence);
 }
 
 void ShardStore::close_store(Task on_closed) {

@@ -157,6 +157,8 @@ class ShardStore {
   void resume_backlogged_groups();
   void continue_closing();
   void wait_for_file_work(Task on_done);
+  void verify_wal_identity();
+  void handle_lost_wal();
   void repair_wal(WalPosition damaged_position);
 
   std::shared_ptr<io::DirectoryLock> lock_;
@@ -175,6 +177,8 @@ class ShardStore {
   // Each task submits a state once the sequence is durable.
   std::multimap<WalSequence, Task> waiting_states_;
   WalSequence notified_sequence_ = 0;
+  // The path no longer names the open WAL. No further entry is reported as durable.
+  bool is_wal_lost_ = false;
   std::set<GroupId> backlogged_groups_;
   bool is_notification_due_ = false;
   Task on_closed_;

@@ -73,6 +73,8 @@ class WalWriter {
   bool has_write_older_than(MonotonicTime time) const {
     return !writes_.empty() && writes_.front().start_time < time;
   }
+  // The ring was deleted or replaced, so no boot reads what has been written to it.
+  bool is_unlinked() const { return wal_.file->is_unlinked(); }
   bool is_full() const { return is_full_; }
   // Nothing will be written until an entry is appended or the tail advances.
   bool is_idle() const;

@@ -21,6 +21,8 @@ class Effects {
   // Replica::install_checkpoint. The request repeats, with the donors in rotation, for as long as
   // it is needed; the host ignores it while a transfer is running.
   virtual void request_state_transfer(NodeId donor) = 0;
+  // True while a state transfer runs. The host then applies nothing, so it would serve nothing.
+  virtual bool is_transferring_state() const { return false; }
   // The log drops entries that may have been acknowledged before a fork. The host makes a copy of
   // them durable before any later write_state.
   virtual void archive_entries(const std::vector<format::Entry>& /*entries*/) {}

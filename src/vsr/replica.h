@@ -124,6 +124,8 @@ class Replica {
   Log take_log() { return std::move(log_); }
   // Names a durable checkpoint file of applied state in the next Effects::write_state.
   void record_checkpoint(const format::CheckpointId& checkpoint, MonotonicTime now);
+  // No reachable peer caches the entries that follow the commit point.
+  bool needs_state_transfer() const { return fetcher_.needs_state_transfer(); }
   // True on a full disk unless the replica needs entries that no peer caches.
   bool should_skip_checkpoint_install() const {
     return is_disk_full_ && !fetcher_.needs_state_transfer();

@@ -22,8 +22,9 @@ Candidacy Replica::get_candidacy() const {
   if (!is_member() || is_disk_stalled()) return Candidacy::kIneligible;
   // No view of this epoch is above the view floor, so each one that it started would fail at once.
   if (!is_fresh() && recovery_.get_view_floor().epoch > view_.epoch) return Candidacy::kIneligible;
-  return leadership_.rate_candidacy(get_vote_scope(), recovery_.is_recovering() || has_holes() ||
-                                                          fetcher_.needs_state_transfer());
+  const bool needs_repair = recovery_.is_recovering() || has_holes() ||
+                            fetcher_.needs_state_transfer() || effects_.is_transferring_state();
+  return leadership_.rate_candidacy(get_vote_scope(), needs_repair);
 }
 
 const Peer* Replica::find_primary_peer() const { return peers_.find_peer(get_view_primary().node); }

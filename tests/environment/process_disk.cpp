@@ -92,6 +92,7 @@ class ProcessDisk::OpenFile final : public io::File {
 
   Result<std::uint64_t> get_size() override { return inode_->get_content().get_size(); }
   Result<io::FileIdentity> get_identity() override { return inode_->identity; }
+  bool is_unlinked() const override { return !inode_->is_linked; }
 
   // An incomplete write is unsynced even if the file is synchronous.
   Result<> store_bytes(std::uint64_t position, Bytes bytes, bool is_complete) {

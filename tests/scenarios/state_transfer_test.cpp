@@ -33,5 +33,58 @@ TEST_P(LargeSnapshot, RefillsAWipedNode) {
 
 INSTANTIATE_TEST_SUITE_P(FormatVersions, LargeSnapshot, testing::Values(3, 4));
 
+// The preferred primary returns and first reaches only a backup, which caches no entry. Its
+// transfer from that backup would take hours. The interim primary caches every entry.
+class SlowTransfer : public HistoryFixture {
+ protected:
+  static constexpr int kRecordCount = 40;
+
+  static node::NodeOptions make_slow_options() {
+    node::NodeOptions options;
+    options.transfer_chunk_size = 1;
+    options.transfer_rate = 1;
+    return options;
+  }
+
+  SlowTransfer() : HistoryFixture(format::kSupportedVersions.max.value, make_slow_options()) {}
+
+  void SetUp() override {
+    cluster.poll_admin(1, "partition.move",
+                       {{"topic", "events"}, {"partition", 0}, {"nodes", {3, 1, 2}}});
+    wait_until([&] { return is_primary(3); }, "the preferred primary");
+    cluster.get_node(3).kill_process();
+    append_records("a", 1);
+    primary = is_primary(1) ? 1 : 2;
+    const int backup = 3 - primary;
+    cluster.get_node(backup).options.entry_cache_size = 1;
+    start_nodes({backup});
+    append_records("b", kRecordCount);
+    ASSERT_TRUE(is_primary(primary));
+    cluster.set_partitioned(3, primary, true);
+    start_nodes({3});
+    wait_until([&] { return get_statistics(3).replication.transferred_bytes > 0; }, "an import");
+  }
+
+  bool is_primary(int index) { return cluster.find_replica(index).at("role") == "primary"; }
+
+  void expect_equal_replicas() {
+    world.run_for(1s);
+    EXPECT_EQ(read_replica(3), read_replica(3 - primary));
+    EXPECT_TRUE(read_replica(3).ends_with("b39 c0"));
+  }
+
+  int primary = 0;
+};
+
+TEST_F(SlowTransfer, EndsOnceTheLogHasOvertakenIt) {
+  cluster.set_partitioned(3, primary, false);
+  wait_until([&] { return is_primary(3); }, "the return of the preferred primary");
+  const Duration start = world.get_elapsed_time();
+  append_records("c", 1);
+  EXPECT_LT(world.get_elapsed_time() - start, 1s);
+  expect_equal_replicas();
+  EXPECT_EQ(cluster.call_admin(1, "cluster.verify").at("differences"), Json::array());
+}
+
 }  // namespace
 }  // namespace vrlog::control

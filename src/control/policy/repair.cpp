@@ -250,18 +250,11 @@ bool is_immovable(const ClusterView& view, GroupId group) {
 }
 
 bool can_abandon_replica(const ClusterView& view, GroupId group, NodeId node, bool is_forced) {
-  if (!view.is_down(node)) return false;
+  if (!is_forced || !view.is_down(node)) return false;
   const auto is_absent = [&](NodeId member) {
     return view.is_down(member) || is_decommissioned(view, member);
   };
-  if (is_coordinator_lost(view, group, is_absent)) return is_forced;
-  if (!is_immovable(view, group)) return false;
-  const ClusterMetadata& metadata = view.get_metadata();
-  return is_forced || std::ranges::any_of(
-                          metadata.find_assignment(group)->list_member_nodes(), [&](NodeId member) {
-                            return view.is_up(member) && !has_only_learner(view, member, group) &&
-                                   metadata.find_node(member)->state == NodeState::kActive;
-                          });
+  return is_coordinator_lost(view, group, is_absent) || is_immovable(view, group);
 }
 
 void finish_decommissions(ClusterView& view, NodeId forced_node) {

@@ -26,9 +26,9 @@ void record_lost_nodes(ClusterView& view, const std::vector<NodeId>& nodes);
 // Returns whether group is sealed and has no primary, which it may never have again.
 bool is_immovable(const ClusterView& view, GroupId group);
 
-// Returns whether node may be retired without moving its replica of group: the group is immovable,
-// the node is down, and another member survives for salvage unless is_forced. With is_forced, a
-// partition of consumer offsets whose majority is down counts as immovable.
+// Returns whether node may be retired without moving its replica of group: the node is down, and
+// the group is immovable or a partition of consumer offsets whose majority is down. It needs
+// is_forced, because any member of such a group may be the only one with its last records.
 bool can_abandon_replica(const ClusterView& view, GroupId group, NodeId node, bool is_forced);
 
 // Marks each decommissioning node that has no replica left to move as decommissioned.

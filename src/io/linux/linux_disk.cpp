@@ -234,6 +234,14 @@ Result<FileIdentity> LinuxFile::get_identity() {
                       .birth_time_ns = has_birth_time ? birth_time.count() : 0};
 }
 
+// A request for the times would make Linux 6.13 update them, and dirty the inode, at each write.
+bool LinuxFile::is_unlinked() const {
+  struct statx status{};
+  return ::statx(descriptor_.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_NLINK, &status) ==
+             0 &&
+         (status.stx_mask & STATX_NLINK) != 0 && status.stx_nlink == 0;
+}
+
 Result<FileTimes> LinuxFile::get_times() {
   struct stat status{};
   TRY(check_status(::fstat(descriptor_.get(), &status), "get times of", path_));

@@ -20,6 +20,7 @@ class LinuxFile final : public File {
   Result<std::uint64_t> get_size() override;
   Result<std::uint64_t> find_first_hole() override;
   Result<FileIdentity> get_identity() override;
+  bool is_unlinked() const override;
   Result<FileTimes> get_times() override;
 
   // An io_uring write can outlive a killed process and its directory lock. It keeps this lock

@@ -110,7 +110,10 @@ void StateTransfer::import_chunk(ReadRecords::Reply reply) {
   if (range.start < *throttled_end_) select_limiter().charge_bytes(size);
   remaining_chunk_count_ = (reply.stored.end - range.end) / (range.end - stored_end);
   const bool is_last = range.end >= reply.stored.end;
+  is_importing_ = true;
   records_->import_chunk(std::move(reply.chunk), make_step<void>([this, is_last] {
+                           is_importing_ = false;
+                           replica_.schedule_advance();
                            if (snapshot_) {
                              continue_after_snapshot();
                            } else if (is_last) {

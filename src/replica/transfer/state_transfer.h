@@ -17,6 +17,9 @@ class StateTransfer {
   StateTransfer(ReplicaContext& context, HostedReplica& replica, NodeId donor, Duration start_delay,
                 Function<bool(Offset)> reserve_offsets, Callback on_done);
 
+  // False while a chunk is being imported, which would overwrite records that are applied meanwhile.
+  bool can_cancel() const { return !is_importing_; }
+
  private:
   void verify_donor();
   // Compares the last stored records with the donor's, so that the import continues one history.
@@ -44,6 +47,7 @@ class StateTransfer {
   std::unique_ptr<io::Timer> timer_;
   Callback on_done_;
   TransferLimiter::Permit permit_;
+  bool is_importing_ = false;
   bool are_stored_records_verified_ = false;
   // Estimated from the latest chunk, and 0 before the first.
   std::int64_t remaining_chunk_count_ = 0;

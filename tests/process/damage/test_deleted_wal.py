@@ -7,7 +7,6 @@ import pytest
 from harness.commands import wait_until
 from harness.faults.damage import delete_path
 from harness.faults.node_faults import kill_nodes
-from harness.symptoms import check_symptom
 
 pytestmark = pytest.mark.bug(173)
 
@@ -35,13 +34,14 @@ def test_scrubber_fails_disk(start_fault_cluster, damage_file):
     assert cluster.consume_lines("events") == ["before", "after"]
 
 
-@pytest.mark.known_bug(173)
-def test_no_acknowledgement_before_next_scrub(start_fault_cluster):
+@pytest.mark.parametrize("damage_file", [delete_path, replace_with_copy])
+def test_no_acknowledgement_before_next_scrub(start_fault_cluster, damage_file):
     cluster = start_fault_cluster(scrub_interval="1d", **OPTIONS)
+    cluster.produce_lines("events", ["before"])
     cluster.wait_until_recovered()
-    paths = [cluster.get_data_directory(node_id) / "shard-0/wal" for node_id in cluster.node_ids]
-    for path in paths:
-        delete_path(path)
-    result = cluster.run_client("produce", "events", input_text="value\n", expected_status=None)
-    with check_symptom():
-        assert result.returncode != 0 or any(path.exists() for path in paths)
+    for node_id in cluster.node_ids:
+        damage_file(cluster.get_data_directory(node_id) / "shard-0/wal")
+    cluster.run_client("produce", "events", "--timeout=5s", input_text="value\n", expected_status=1)
+    wait_until(lambda: not any(map(cluster.is_running, cluster.node_ids)), "the exit of all nodes")
+    for node_id in cluster.node_ids:
+        assert "was deleted or replaced" in cluster.read_log(node_id)

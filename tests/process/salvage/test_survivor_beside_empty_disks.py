@@ -4,7 +4,6 @@ import pytest
 
 from harness.commands import wait_until
 from harness.scenarios.restores import wait_for_cluster_status
-from harness.symptoms import check_symptom
 
 pytestmark = pytest.mark.bug(535)
 
@@ -36,12 +35,10 @@ def test_last_survivor_needs_force(start_fault_cluster):
     assert "may hold the last records" in result.stderr
 
 
-@pytest.mark.known_bug(535, is_race=True)
 def test_lagging_member_is_no_survivor(start_fault_cluster):
     cluster = seal_on_node_4(start_fault_cluster, [5])
     cluster.run_dev("kill", 4)
     cluster.start_nodes([5, 6])
     wait_for_cluster_status(cluster, live_node_count=5)
-    result = cluster.run_admin("node", "decommission", 4, "--timeout=20s", expected_status=None)
-    with check_symptom():
-        assert "may hold the last records" in result.stderr, result.stdout
+    result = cluster.run_admin("node", "decommission", 4, "--timeout=20s", expected_status=1)
+    assert "may hold the last records" in result.stderr
