@@ -233,7 +233,12 @@ Command make_node_command() {
         {id, make_rack_force_parameter()},
         make_line_printer("Node {node_id} is removed from the cluster."),
         call_until_complete,
-        "1d"}});
+        "1d"},
+       {"node.recommission",
+        "Let a decommissioned node join again with its data, such as a backup that has records "
+        "which no other node has.",
+        {id},
+        make_line_printer("Node {node_id} may join again.")}});
   const std::vector<Command> local_commands = make_local_commands();
   command.subcommands.insert(command.subcommands.begin(), local_commands.begin(),
                              local_commands.end());

@@ -116,7 +116,9 @@ TEST_P(LastCopy, OfASealedPartitionWithoutAPrimaryBlocksTheDecommission) {
   kill_nodes({5, 6});
   world.run_for(5s);
   seal_partition();
-  cluster.poll_admin(1, "node.decommission", {{"node_id", 5}});
+  EXPECT_TRUE(has_error(cluster.try_admin(1, "node.decommission", {{"node_id", 5}}),
+                        ErrorCode::kFailedPrecondition, "events/0"));
+  cluster.poll_admin(1, "node.decommission", {{"node_id", 5}, {"force", true}});
   const Json forced{{"node_id", 4}, {"force", true}};
   EXPECT_TRUE(has_error(cluster.try_admin(1, "node.decommission", forced),
                         ErrorCode::kFailedPrecondition, "events/0"));

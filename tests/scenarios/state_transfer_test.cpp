@@ -62,7 +62,7 @@ class SlowTransfer : public HistoryFixture {
     ASSERT_TRUE(is_primary(primary));
     cluster.set_partitioned(3, primary, true);
     start_nodes({3});
-    wait_until([&] { return get_statistics(3).replication.transferred_bytes > 0; }, "an import");
+    wait_until([&] { return get_statistics(3).transfers.transferred_bytes > 0; }, "an import");
   }
 
   bool is_primary(int index) { return cluster.find_replica(index).at("role") == "primary"; }

@@ -22,8 +22,8 @@ Handler set_control_nodes, move_partition, seal_partition;
 // rebalance.cpp
 Handler get_rebalance_plan, start_rebalance, get_rebalance_status, pause_rebalance;
 // nodes.cpp
-Handler drain_node, undrain_node, decommission_node, drain_rack, undrain_rack, decommission_rack,
-    confirm_rack_loss;
+Handler drain_node, undrain_node, decommission_node, recommission_node, drain_rack, undrain_rack,
+    decommission_rack, confirm_rack_loss;
 // upgrades.cpp
 Handler request_permit, return_permit, pause_upgrade, resume_upgrade, abort_upgrade,
     get_upgrade_status, finalize_upgrade, revert_upgrade;

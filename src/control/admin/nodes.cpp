@@ -1,3 +1,4 @@
+#include "base/log.h"
 #include "control/admin/handlers.h"
 #include "control/policy/health.h"
 #include "control/policy/layout.h"
@@ -227,6 +228,20 @@ Result<Json> undrain_node(ClusterView& view, const Arguments& arguments) {
   if (node->state == NodeState::kDecommissioned)
     return make_error(ErrorCode::kFailedPrecondition, "node {} is decommissioned", node->id);
   return activate_nodes(view, {node->id});
+}
+
+Result<Json> recommission_node(ClusterView& view, const Arguments& arguments) {
+  const auto node = TRY(get_node(view, TRY(arguments.get_value<NodeId>("node_id"))));
+  if (node->state == NodeState::kDecommissioning) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "node {} is being decommissioned; `vrlog node undrain` cancels that",
+                      node->id);
+  }
+  if (node->state == NodeState::kDecommissioned) {
+    log_info("event=node_recommissioned node={}", node->id);
+    view.change_node(node->id, [](NodeInfo& info) { info.state = NodeState::kActive; });
+  }
+  return Json{{"node_id", node->id}};
 }
 
 Result<Json> decommission_node(ClusterView& view, const Arguments& arguments) {

@@ -45,6 +45,7 @@ constexpr auto kOperations = std::to_array<Operation>({
     {"rebalance.status", get_rebalance_status, kIdempotent, ""},
     {"rebalance.pause", pause_rebalance, kIdempotent, ""},
     {"node.drain", drain_node, kIdempotent, "node_id is_poll"},
+    {"node.recommission", recommission_node, kIdempotent, "node_id"},
     {"node.undrain", undrain_node, kIdempotent, "node_id"},
     {"node.decommission", decommission_node, kIdempotent, "node_id force is_poll"},
     {"rack.drain", drain_rack, kIdempotent, "rack node_ids is_poll started_node_ids"},

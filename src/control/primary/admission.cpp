@@ -52,9 +52,10 @@ std::optional<SessionEnd> find_refusal(ClusterView& view, const Register& reques
       known->process_id != node.process_id) {
     return SessionEnd{
         .cause = SessionEndCause::kRefused,
-        .reason = fmt::format("node_id={} is decommissioned; to add the node again, start it "
-                              "with an empty data directory",
-                              node.id)};
+        .reason = fmt::format(
+            "node_id={0} is decommissioned; to add it again, run `vrlog node recommission {0}`, "
+            "which keeps its records, or start it with an empty data directory",
+            node.id)};
   }
   // A rollback wins its race with a finalize that has changed no group yet.
   if (const auto& pending = metadata.formats.pending_finalize;

@@ -18,7 +18,7 @@ def test_sealed_partition_without_report_blocks_revert(start_fault_cluster):
     cluster.wait_for_status(live_node_count=3)
     cluster.run_admin("partition", "seal", "events", 0)
     for node_id in (4, 5):
-        cluster.run_admin("node", "decommission", node_id)
+        cluster.run_admin("node", "decommission", node_id, "--force")
     for node_id in (1, 2, 3):
         upgrade_node(cluster, node_id, VRLOG)
     result = cluster.run_admin("upgrade", "revert", "--timeout=20s", expected_status=1)
