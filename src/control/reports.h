@@ -45,8 +45,30 @@ struct GroupReport {
   }
 };
 
+// One data directory of a process.
+struct VolumeReport {
+  // These two are fields of its storage::NodeRecord.
+  std::uint64_t directory_id = 0;
+  std::uint32_t restore_count = 0;
+  // This boot has marked its replicas as restored.
+  bool is_restored = false;
+  // ShardStore::get_wal_position() of each shard, before the boot's first write and recently.
+  std::vector<std::uint64_t> boot_positions;
+  std::vector<std::uint64_t> positions;
+
+  bool operator==(const VolumeReport&) const = default;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("directory_id", self.directory_id);
+    field("restore_count", self.restore_count);
+    field("is_restored", self.is_restored);
+    field("boot_positions", self.boot_positions);
+    field("positions", self.positions);
+  }
+};
+
 struct NodeReport {
-  // ShardStore::get_wal_position() of each shard. The values may be stale.
+  // ShardStore::get_wal_position() of each shard, summed over the volumes. The values may be stale.
   std::vector<std::uint64_t> wal_positions;
   // The durable values of the node record.
   FormatVersion format_level = format::kFormat1;
@@ -58,6 +80,7 @@ struct NodeReport {
   // The recent load, for the status page. Both are 0 when there was no append.
   std::uint32_t records_per_second = 0;
   std::uint32_t append_p99_us = 0;
+  std::vector<VolumeReport> volumes;
 
   bool operator==(const NodeReport&) const = default;
 
@@ -69,6 +92,7 @@ struct NodeReport {
     field("is_disk_full", self.is_disk_full);
     field("records_per_second", self.records_per_second);
     field("append_p99_us", self.append_p99_us);
+    field("volumes", self.volumes, Feature::kVolumePositions);
   }
 };
 

@@ -1,16 +1,35 @@
 #pragma once
 
-#include "control/records.h"
+#include "control/reports.h"
 #include "format/envelope.h"
 #include "format/features.h"
 
 namespace vrlog::control {
+
+// The last VolumeReport of one data directory, and the process that sent it.
+struct VolumeWitness {
+  std::uint64_t directory_id = 0;
+  net::ProcessId process_id;
+  std::uint32_t restore_count = 0;
+  std::vector<std::uint64_t> positions;
+
+  bool operator==(const VolumeWitness&) const = default;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("directory_id", self.directory_id);
+    field("process_id", self.process_id);
+    field("restore_count", self.restore_count);
+    field("positions", self.positions);
+  }
+};
 
 // The last WAL positions that the control primary heard from a process.
 struct WalWitness {
   DiskId disk_id;
   net::ProcessId process_id;
   std::vector<std::uint64_t> positions;
+  // The volumes of that process, and then those that only earlier ones had.
+  std::vector<VolumeWitness> volumes;
 
   bool operator==(const WalWitness&) const = default;
 
@@ -18,6 +37,7 @@ struct WalWitness {
     field("disk_id", self.disk_id);
     field("process_id", self.process_id);
     field("positions", self.positions);
+    field("volumes", self.volumes, Feature::kVolumePositions);
   }
 };
 

@@ -13,11 +13,15 @@ inline ProcessId make_process_id(DiskGeneration generation, std::uint64_t random
   return ProcessId{(std::uint64_t{generation.value} << 32U) | (random_value >> 32U)};
 }
 
+inline DiskGeneration get_disk_generation(ProcessId process_id) {
+  return DiskGeneration(static_cast<std::uint32_t>(process_id.value >> 32U));
+}
+
 // The process IDs of builds without format 4 are wholly random.
 inline std::optional<DiskGeneration> find_disk_generation(ProcessId process_id,
                                                           format::VersionRange versions) {
   if (versions.max < FormatVersion{4}) return std::nullopt;
-  return DiskGeneration(static_cast<std::uint32_t>(process_id.value >> 32U));
+  return get_disk_generation(process_id);
 }
 
 inline std::optional<DiskGeneration> find_disk_generation(const PeerIdentity& peer) {

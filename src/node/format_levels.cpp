@@ -16,6 +16,8 @@ struct ShardReport {
   FormatVersion newest_version;
   // The WAL holds a version below all active ones. A release that has dropped it refuses the disk.
   bool has_older_writes = false;
+  // The terms of wal_position whose volumes still work, by directory_id.
+  std::map<std::uint64_t, storage::WalPosition> volume_positions;
 
   bool can_purge_older_writes() const { return has_older_writes && is_converted; }
 };
@@ -40,8 +42,9 @@ ShardReport make_shard_report(Shard& shard, const control::ClusterMetadata& meta
   ShardReport report{replicas->get_wal_position(), replicas->are_all_disks_full(),
                      should_check_conversion};
   replicas->for_each_set([&](ReplicaSet& set) {
-    report.newest_version =
-        std::max(report.newest_version, set.get_context().store.get_newest_version());
+    const storage::ShardStore& store = set.get_context().store;
+    report.newest_version = std::max(report.newest_version, store.get_newest_version());
+    report.volume_positions[store.get_directory_id()] = store.get_wal_position();
   });
   if (!should_check_conversion) return report;
   replicas->for_each_replica([&](HostedReplica& replica) {
@@ -84,6 +87,11 @@ void FormatLevels::poll_shards(std::shared_ptr<const control::ClusterMetadata> m
     for (std::size_t index = 0; index < reports.size(); ++index) {
       report_.wal_positions[index] =
           std::max(report_.wal_positions[index], reports[index].wal_position);
+      for (control::VolumeReport& volume : report_.volumes) {
+        const auto position = reports[index].volume_positions.find(volume.directory_id);
+        if (position != reports[index].volume_positions.end())
+          volume.positions[index] = std::max(volume.positions[index], position->second);
+      }
     }
     report_.is_disk_full = std::ranges::any_of(reports, &ShardReport::is_disk_full);
     const bool is_converted = std::ranges::all_of(reports, &ShardReport::is_converted);

@@ -195,7 +195,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     // A revert checks only these layouts.
     for (const auto& [layout, start] : log_.layouts)
       segments_.get_recovery().restore_lost_segment(start, layout);
-    segments_.get_recovery().verify_lost_segments();
+    segments_.get_recovery().verify_suspected_ranges();
     if (segments_.get_retention().has_expired_segments()) context_.host.request_checkpoint();
   }
 

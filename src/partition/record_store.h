@@ -20,6 +20,7 @@ class SegmentRecordStore final : public vsr::RecordStore {
                     Function<void(Result<vsr::RecordChunk>)> on_done) override;
   void verify_chunk(vsr::OffsetRange range, std::size_t max_size,
                     Function<void(Result<vsr::RecordChunk>)> on_done) override;
+  void read_unadopted_batches(Offset start, Function<void(Result<Buffer>)> on_done) override;
   void import_chunk(vsr::RecordChunk chunk, Function<void(Result<>)> on_done) override;
   void discard_records(Offset start) override;
   void discard_unapplied_records(Offset start) override;

@@ -120,6 +120,9 @@ class RecordStore {
   // cache. It may stop at range.end.
   virtual void verify_chunk(OffsetRange range, std::size_t max_size,
                             Function<void(Result<RecordChunk>)> on_done) = 0;
+  // For salvage. Returns batches from start on that an earlier process has imported beyond the
+  // stored range, or no bytes. Nothing proves that they belong to the replica's log.
+  virtual void read_unadopted_batches(Offset start, Function<void(Result<Buffer>)> on_done) = 0;
   // Appends a peer's chunk. If it starts beyond the stored range, the peer's committed retention
   // has deleted the records between, and the store restarts at chunk.range.start.
   virtual void import_chunk(RecordChunk chunk, Function<void(Result<>)> on_done) = 0;

@@ -4,6 +4,7 @@
 #include "base/probe.h"
 #include "control/policy/formats.h"
 #include "control/policy/history.h"
+#include "control/primary/volume_witness.h"
 #include "net/process_id.h"
 
 namespace vrlog::control {
@@ -24,7 +25,11 @@ std::string describe_disk_rollback(const ClusterMetadata& metadata, const Regist
                          *generation, *registered);
     }
   }
-  if (witness == nullptr || witness->disk_id != node.disk_id) return {};
+  if (witness == nullptr) return {};
+  if (std::string rollback = describe_volume_rollback(*witness, node.process_id, request.reports.node.volumes);
+      !rollback.empty() || witness->disk_id != node.disk_id)
+    return rollback;
+  // Older formats have only the sums over the volumes.
   // The same process goes backwards if its machine resumes a snapshot that includes memory.
   const bool is_same_process = witness->process_id == node.process_id;
   const std::vector<std::uint64_t>& positions =

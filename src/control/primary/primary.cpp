@@ -273,6 +273,8 @@ Command Primary::take_command() {
   Command command{.deltas = view_.take_changes(size_limit / 2)};
   for (std::size_t size = 0; size < size_limit / 4 && !witnesses_to_propose_.empty();) {
     const auto first = witnesses_to_propose_.begin();
+    if (!has_feature(host_.get_format_version(), Feature::kVolumePositions))
+      first->second.volumes.clear();
     size += format::get_encoded_size(*first, host_.get_format_version());
     command.witnesses.insert(witnesses_to_propose_.extract(first));
   }

@@ -4,6 +4,7 @@
 #include "control/policy/topic_fencing.h"
 #include "control/primary/admission.h"
 #include "control/primary/primary.h"
+#include "control/primary/volume_witness.h"
 #include "format/features.h"
 
 namespace vrlog::control {
@@ -46,6 +47,9 @@ void Primary::handle_register(Sender sender, const Register& request) {
   }
   view_.set_liveness(node, Liveness::kUp);
   merge_reports(node, request.reports);
+  // The next primary would take the lower positions of a restored volume for another restore.
+  if (std::ranges::any_of(request.reports.node.volumes, &VolumeReport::is_restored))
+    witnesses_to_propose_[node] = witnesses_.at(node);
   send_keepalive(sessions_[node]);
   auto start = [this, node, session_id = request.session_id, version = request.metadata_version,
                 digests = request.leader_digests] {
@@ -139,6 +143,9 @@ bool Primary::handle_heartbeat(Sender sender, const Heartbeat& heartbeat) {
     return false;
   }
   refresh_view();
+  // A snapshot from before the finalize registers without volumes. Its next Register has them.
+  if (!describe_volume_rollback(witnesses_.at(sender.node), view_.get_metadata().find_node(sender.node)->process_id, heartbeat.changes.node.volumes).empty())
+    return false;
   session->second.last_heard_time = view_.now;
   merge_reports(sender.node, heartbeat.changes);
   if (view_.now - session->second.last_send_time <= view_.options.heartbeat_interval / 2)
@@ -153,7 +160,10 @@ bool Primary::handle_heartbeat(Sender sender, const Heartbeat& heartbeat) {
 
 void Primary::merge_reports(NodeId node, const ReportSet& reports) {
   const NodeInfo& info = *view_.get_metadata().find_node(node);
-  witnesses_[node] = {info.disk_id, info.process_id, reports.node.wal_positions};
+  WalWitness& witness = witnesses_[node];
+  witness = {info.disk_id, info.process_id, reports.node.wal_positions, std::move(witness.volumes)};
+  record_volumes(witness, info.process_id, reports.node.volumes);
+  if (!has_feature(host_.get_format_version(), Feature::kVolumePositions)) witness.volumes.clear();
   view_.merge_reports(node, reports);
   const bool is_slow =
       view_.get_observation(node).replica_problems.contains(get_problem_key(NodeProblem::kSlow));

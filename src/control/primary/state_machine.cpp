@@ -1,6 +1,7 @@
 #include "control/primary/state_machine.h"
 
 #include "control/metadata_format.h"
+#include "vsr/protocol_entry.h"
 
 namespace vrlog::control {
 namespace {
@@ -73,6 +74,11 @@ Result<> ControlState::apply_command(Command command) {
   return {};
 }
 
+void ControlState::clear_newer_witnesses(FormatVersion version) {
+  if (has_feature(version, Feature::kVolumePositions)) return;
+  for (auto& [node, witness] : witnesses_) witness.volumes.clear();
+}
+
 std::vector<MetadataDelta> ControlState::list_deltas(MetadataVersion version) const {
   if (version >= metadata_.version) return {};
   const std::uint64_t delta_count = metadata_.version - version;
@@ -84,6 +90,8 @@ std::vector<MetadataDelta> ControlState::list_deltas(MetadataVersion version) co
 }
 
 Result<> ControlStateMachine::apply_entry(const format::Entry& entry) {
+  if (entry.kind == format::EntryKind::kSetFormat)
+    state_.clear_newer_witnesses(vsr::get_next_format_version(entry));
   if (entry.kind != format::EntryKind::kCommand) return {};
   return state_.apply_command(TRY(format::decode_value<Command>(entry.body, entry.version)));
 }

@@ -12,6 +12,8 @@ namespace vrlog::control {
 class ControlState {
  public:
   const ClusterMetadata& get_metadata() const { return metadata_; }
+  // The group's format version changes to version.
+  void clear_newer_witnesses(FormatVersion version);
   const std::map<NodeId, WalWitness>& get_witnesses() const { return witnesses_; }
 
   Result<> apply_command(Command command);

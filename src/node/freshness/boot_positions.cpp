@@ -46,16 +46,38 @@ Positions read_positions(const storage::DataDirectory& directory) {
   return positions;
 }
 
+Positions list_positions(const storage::DataDirectory& directory) {
+  Positions positions;
+  for (const storage::RecoveredShard& shard : directory.shards)
+    positions.push_back(shard.wal_position);
+  return positions;
+}
+
 bool will_raise_positions(const storage::DataDirectory& directory) {
   return directory.is_empty || directory.node.shard_count != directory.options.shard_count;
 }
 
 }  // namespace
 
+// A boot that loses a volume inspects the others again, after it has written to them.
+control::VolumeReport& BootPositions::record_volume(const storage::DataDirectory& directory) {
+  const std::uint64_t id = directory.node.directory_id;
+  const auto known = std::ranges::find(volumes_, id, &control::VolumeReport::directory_id);
+  control::VolumeReport& volume =
+      known != volumes_.end()
+          ? *known
+          : volumes_.emplace_back(control::VolumeReport{.directory_id = id, .boot_positions = list_positions(directory)});
+  volume.is_restored |= directory.is_restored || directory.has_pending_restore;
+  return volume;
+}
+
 void BootPositions::record_positions(io::Disk& disk,
                                      std::span<storage::DataDirectory> directories) {
   const storage::DataDirectory& first = directories.front();
   initial_positions_ = sum_positions(directories);
+  for (const storage::DataDirectory& directory : directories) {
+    if (!directory.is_empty) record_volume(directory);
+  }
   if (!read_positions(first).empty() || first.is_empty || first.has_proof() ||
       std::ranges::none_of(directories, will_raise_positions))
     return;
@@ -81,6 +103,13 @@ void BootPositions::finish_boot(std::span<const storage::DataDirectory> director
   positions_ = read_positions(directories.front());
   is_pinned_ = !positions_.empty();
   if (!is_pinned_) positions_ = sum_positions(directories);
+  std::vector<control::VolumeReport> started_volumes;
+  for (const storage::DataDirectory& directory : directories) {
+    control::VolumeReport& volume = started_volumes.emplace_back(record_volume(directory));
+    volume.restore_count = directory.node.restore_count;
+    volume.positions = list_positions(directory);
+  }
+  volumes_ = std::move(started_volumes);
 }
 
 void BootPositions::adopt_file(const storage::DataDirectory& directory,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "control/reports.h"
 #include "storage/mirrored_node_store.h"
 
 namespace vrlog::node {
@@ -27,6 +28,8 @@ class BootPositions {
     if (shard_index >= initial_positions_.size()) return std::nullopt;
     return initial_positions_[shard_index];
   }
+  // Follows finish_boot. Has the directories that were started.
+  const std::vector<control::VolumeReport>& get_volumes() const { return volumes_; }
   // While this is true, the control group must hear no other positions: the next boot would
   // register below them.
   bool is_pinned() const { return is_pinned_; }
@@ -35,9 +38,13 @@ class BootPositions {
   void release_positions(storage::MirroredNodeStore& store);
 
  private:
+  control::VolumeReport& record_volume(const storage::DataDirectory& directory);
+
   Positions positions_;
   // Those of the files as this process found them.
   Positions initial_positions_;
+  // The same for each directory. finish_boot completes them.
+  std::vector<control::VolumeReport> volumes_;
   bool is_pinned_ = false;
   bool has_file_ = false;
   bool is_released_ = false;

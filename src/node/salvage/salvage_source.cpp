@@ -28,6 +28,20 @@ void read_damaged_range(HostedReplica& replica, vsr::OffsetRange range, SalvageR
       });
 }
 
+// The records of an interrupted state transfer were committed, so they take precedence over entries.
+void read_unconfirmed_tail(HostedReplica& replica, Offset start, SalvageRecords::Reply reply,
+                           CallCallback on_done) {
+  auto on_read = [&replica, start, reply = std::move(reply),
+                  on_done = std::move(on_done)](const Result<Buffer>& batches) mutable {
+    if (!batches) return on_done(CallFailure{batches.error().message});
+    reply.batches = *batches;
+    if (batches->empty())
+      add_entry_batches(replica.get_protocol().list_unapplied_entries(), start, reply);
+    on_done(std::move(reply));
+  };
+  replica.get_machine().get_record_store()->read_unadopted_batches(start, std::move(on_read));
+}
+
 }  // namespace
 
 void add_stored_batches(const Buffer& batches, vsr::OffsetRange range,
@@ -64,10 +78,8 @@ void salvage_records(HostedReplica& replica, Offset start, CallCallback on_done)
       dynamic_cast<const partition::Partition&>(replica.get_machine()).get_offset_range().start;
   reply.stored.start = std::clamp(low_watermark, reply.stored.start, reply.stored.end);
   start = std::max(start, reply.stored.start);
-  if (start >= reply.stored.end) {
-    add_entry_batches(replica.get_protocol().list_unapplied_entries(), start, reply);
-    return on_done(std::move(reply));
-  }
+  if (start >= reply.stored.end)
+    return read_unconfirmed_tail(replica, start, std::move(reply), std::move(on_done));
   auto on_chunk = [&replica, &records, start, reply,
                    on_done = std::move(on_done)](const Result<vsr::RecordChunk>& chunk) mutable {
     if (chunk) {

@@ -34,6 +34,7 @@ Function<void(Result<Value>)> StateTransfer::make_step(Step step) {
 }
 
 void StateTransfer::verify_donor() {
+  has_started_ = true;
   replica_.get_fork_monitor().verify_peer(donor_, make_step<void>([this] {
                                             if (records_ == nullptr) return read_snapshot();
                                             read_chunk();
@@ -119,9 +120,18 @@ void StateTransfer::import_chunk(ReadRecords::Reply reply) {
                            } else if (is_last) {
                              read_snapshot();
                            } else {
+                             checkpoint_applied_state();
                              read_chunk();
                            }
                          }));
+}
+
+// A boot that replays an entry, or restores carried records, discards all records behind them.
+void StateTransfer::checkpoint_applied_state() {
+  if (std::exchange(is_checkpoint_requested_, true)) return;
+  if (context_.store.has_carried_records(group_))
+    return replica_.get_checkpointer().rewrite_checkpoint();
+  replica_.get_checkpointer().request_checkpoint();
 }
 
 void StateTransfer::read_snapshot(std::uint64_t snapshot_id) {

@@ -17,6 +17,8 @@ class StateTransfer {
   StateTransfer(ReplicaContext& context, HostedReplica& replica, NodeId donor, Duration start_delay,
                 Function<bool(Offset)> reserve_offsets, Callback on_done);
 
+  // Until this is true, the replica applies the entries that are committed already.
+  bool has_started() const { return has_started_; }
   // False while a chunk is being imported, which would overwrite records that are applied meanwhile.
   bool can_cancel() const { return !is_importing_; }
 
@@ -27,6 +29,7 @@ class StateTransfer {
   TransferLimiter& select_limiter() const;
   void read_chunk();
   void import_chunk(ReadRecords::Reply reply);
+  void checkpoint_applied_state();
   void read_snapshot(std::uint64_t snapshot_id = 0);
   void add_snapshot_part(Result<ReadSnapshotPart::Reply> reply);
   // Ends the transfer if the snapshot's records are all stored.
@@ -47,7 +50,9 @@ class StateTransfer {
   std::unique_ptr<io::Timer> timer_;
   Callback on_done_;
   TransferLimiter::Permit permit_;
+  bool has_started_ = false;
   bool is_importing_ = false;
+  bool is_checkpoint_requested_ = false;
   bool are_stored_records_verified_ = false;
   // Estimated from the latest chunk, and 0 before the first.
   std::int64_t remaining_chunk_count_ = 0;

@@ -11,10 +11,11 @@ using Interval = boost::icl::right_open_interval<std::int64_t>;
 
 struct DamageSet::Intervals : boost::icl::interval_set<std::int64_t, std::less, Interval> {};
 
-DamageSet::DamageSet(const SegmentTable& table, SegmentStatistics& statistics, Task on_damage)
+DamageSet::DamageSet(const SegmentTable& table, SegmentStatistics& statistics, Task on_damage, Task on_change)
     : table_(table),
       statistics_(statistics),
       on_damage_(std::move(on_damage)),
+      on_change_(std::move(on_change)),
       intervals_(std::make_unique<Intervals>()) {}
 
 DamageSet::~DamageSet() = default;
@@ -31,11 +32,14 @@ void DamageSet::add_range(OffsetInterval range) {
                 table_.get_name(table_.find_segment(range.start).start).get_data_path());
   }
   intervals_->add(Interval(range.start.value, range.end.value));
+  on_change_();
   on_damage_();
 }
 
 void DamageSet::remove_range(OffsetInterval range) {
+  if (intervals_->empty()) return;
   intervals_->subtract(Interval(range.start.value, range.end.value));
+  on_change_();
 }
 
 std::optional<OffsetInterval> DamageSet::find_range(Offset start) const {

@@ -11,8 +11,8 @@ namespace vrlog::storage {
 // It only directs repair: reads verify every batch, whether or not it is in this set.
 class DamageSet {
  public:
-  // on_damage runs inside add_range.
-  DamageSet(const SegmentTable& table, SegmentStatistics& statistics, Task on_damage);
+  // on_damage runs inside add_range, and on_change inside add_range and remove_range.
+  DamageSet(const SegmentTable& table, SegmentStatistics& statistics, Task on_damage, Task on_change);
   ~DamageSet();
 
   void add_range(OffsetInterval range);
@@ -26,6 +26,7 @@ class DamageSet {
   const SegmentTable& table_;
   SegmentStatistics& statistics_;
   Task on_damage_;
+  Task on_change_;
   std::unique_ptr<Intervals> intervals_;
 };
 

@@ -54,7 +54,7 @@ SegmentLog::SegmentLog(GroupId group, std::string directory, SegmentCache& cache
       table_(group, std::move(directory), cache),
       tail_(cache),
       writer_(cache, table_, tail_, [this](const Result<>& result) { handle_job_done(result); }),
-      damage_(table_, cache.get_statistics(), [this] { listener_.handle_damage(); }),
+      damage_(table_, cache.get_statistics(), [this] { listener_.handle_damage(); }, [this] { damage_markers_.update_markers(); }),
       reader_(cache, table_, writer_, damage_),
       maintenance_queue_(cache.get_loop().create_disk_queue(io::DiskPriority::kBackground)) {}
 
@@ -66,6 +66,7 @@ std::vector<Offset> SegmentLog::list_base_offsets() const {
 
 void SegmentLog::close_segments(Task on_closed) {
   is_closed_ = true;
+  damage_markers_.stop_updating();
   retention_.stop_deleting();
   repairer_.stop_repairing();
   writer_.stop_writing();
@@ -145,6 +146,7 @@ Result<> SegmentLog::append_blocks(Buffer blocks, std::uint64_t max_segment_size
 
 Result<> SegmentLog::prepare_append(Offset start) {
   discard_batches_from(start);
+  recovery_.handle_append();
   if (start == table_.get_end()) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "batch at offset={} does not follow end_offset={} of the segments in {}", start,

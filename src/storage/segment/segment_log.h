@@ -98,7 +98,8 @@ class SegmentLog {
                       reader_, *maintenance_queue_, compressor_};
   SegmentRetention retention_{parts_};
   SegmentRepairer repairer_{parts_};
-  SegmentRecovery recovery_{*this, parts_, retention_};
+  DamageMarkers damage_markers_{parts_};
+  SegmentRecovery recovery_{*this, parts_, retention_, damage_markers_};
   mutable bool has_reported_backlog_ = false;
   bool is_measuring_files_ = false;
   bool is_closed_ = false;

@@ -33,7 +33,12 @@ Result<> SegmentRecovery::open_segments() {
     found_base_offsets_.push_back(segment.base_offset);
     if (!segment.has_data) missing_base_offsets_.push_back(segment.base_offset);
   }
+  if (!segments.empty()) {
+    unadopted_reader_ =
+        std::make_shared<SalvageReader>(parts_.table.get_directory(), parts_.table.get_group());
+  }
   TRY(retention_.load_expiry_markers());
+  TRY(damage_markers_.load_markers());
   parts_.writer.discard_below(parts_.table.get_end());
   parts_.table.set_start(parts_.table.get_first_base_offset());
   return {};
@@ -146,7 +151,8 @@ void SegmentRecovery::restore_lost_segment(Offset base_offset, SegmentLayout lay
   parts_.damage.add_range(parts_.table.find_segment(base_offset));
 }
 
-void SegmentRecovery::verify_lost_segments() {
+void SegmentRecovery::verify_suspected_ranges() {
+  damage_markers_.verify_marked_ranges();
   Offset limit = parts_.writer.get_written_end();
   for (const Offset base_offset : std::views::reverse(lost_base_offsets_)) {
     if (base_offset <= parts_.table.get_start() || base_offset >= limit) continue;
@@ -154,6 +160,17 @@ void SegmentRecovery::verify_lost_segments() {
     limit = parts_.table.find_segment(base_offset).start;
     if (limit < base_offset) log_.read_batches(base_offset, 1, [](const Result<Buffer>&) {});
   }
+}
+
+void SegmentRecovery::read_unadopted_batches(Offset start, Function<void(Result<Buffer>)> on_done) {
+  if (!unadopted_reader_ || start == Offset{INT64_MAX}) return on_done(Buffer());
+  parts_.maintenance_queue.submit_job(
+      [reader = unadopted_reader_, start](io::Disk& disk) {
+        return reader->read_range(disk, {start, Offset{INT64_MAX}}).map([&](const Buffer& batches) {
+          return !batches.empty() && BatchView(batches).get_base_offset() <= start ? batches : Buffer();
+        });
+      },
+      std::move(on_done));
 }
 
 }  // namespace vrlog::storage

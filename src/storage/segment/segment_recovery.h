@@ -1,6 +1,8 @@
 #pragma once
 
 #include "storage/checkpoint_format.h"
+#include "storage/segment/damage_markers.h"
+#include "storage/segment/salvage_reader.h"
 #include "storage/segment/segment_retention.h"
 
 namespace vrlog::storage {
@@ -13,8 +15,8 @@ bool is_run_damaged(const RecordRun& run);
 // Reconciles the files of one SegmentLog with a checkpoint, at boot or after a state transfer.
 class SegmentRecovery {
  public:
-  SegmentRecovery(SegmentLog& log, const SegmentParts& parts, SegmentRetention& retention)
-      : log_(log), parts_(parts), retention_(retention) {}
+  SegmentRecovery(SegmentLog& log, const SegmentParts& parts, SegmentRetention& retention, DamageMarkers& damage_markers)
+      : log_(log), parts_(parts), retention_(retention), damage_markers_(damage_markers) {}
 
   // Lists the directory, blocking. The log then ends where its last file starts, because only a
   // checkpoint can tell how much of that file is durable.
@@ -32,17 +34,22 @@ class SegmentRecovery {
   // gone, its records are repaired into a file of layout, and not into a predecessor with another
   // layout.
   void restore_lost_segment(Offset base_offset, SegmentLayout layout);
-  // Follows restore_lost_segment. Reads the other segments whose files are gone, and so records
-  // their damage, unless an earlier repair has stored their records in a predecessor.
-  void verify_lost_segments();
+  // Follows restore_lost_segment. Reads the other segments whose files are gone and the ranges that
+  // have a damage marker, and so records their damage, unless an earlier repair has ended it.
+  void verify_suspected_ranges();
+  // Reads the batches at start that the last file of an earlier process holds beyond the log's end.
+  // Returns no bytes once the log has been appended to or truncated.
+  void read_unadopted_batches(Offset start, Function<void(Result<Buffer>)> on_done);
   // range is that of the current applied state. If only an expiry marker has raised the start above
   // it, the marker belongs to another history, and the offsets between them become damage.
   void drop_unconfirmed_start(OffsetInterval range);
 
   // Returns the segments that open_segments has found, once.
   std::vector<Offset> take_found_base_offsets() { return std::exchange(found_base_offsets_, {}); }
+  void handle_append() { unadopted_reader_.reset(); }
   // The log has discarded the segments from end on, so their missing files are no damage.
   void handle_truncation(Offset end) {
+    unadopted_reader_.reset();
     std::erase_if(missing_base_offsets_, [end](Offset base_offset) { return base_offset >= end; });
   }
 
@@ -55,6 +62,9 @@ class SegmentRecovery {
   SegmentLog& log_;
   const SegmentParts& parts_;
   SegmentRetention& retention_;
+  DamageMarkers& damage_markers_;
+  // Null unless the files may extend beyond the log's end. Only disk jobs use the reader.
+  std::shared_ptr<SalvageReader> unadopted_reader_;
   std::vector<Offset> found_base_offsets_;
   // The segments that boot found with no data file. adopt_range learns where the last one ends.
   std::vector<Offset> missing_base_offsets_;

@@ -15,7 +15,7 @@ struct OffsetInterval {
   Offset start;
   Offset end;
 
-  bool operator==(const OffsetInterval&) const = default;
+  auto operator<=>(const OffsetInterval&) const = default;
 };
 
 // The segments of one log, and the indexes that are in memory. It does no I/O.

@@ -8,7 +8,6 @@ from harness.scenarios.checkpoints import wait_for_checkpoint
 from harness.scenarios.segment_damage import (OPTIONS, SLOW_REPAIR_OPTIONS,
                                               SLOW_REPAIR_SEGMENT_COUNT, fill_segments, is_damaged,
                                               list_segments, remove_all_segments)
-from harness.symptoms import check_symptom
 
 pytestmark = pytest.mark.bug(263)
 
@@ -56,11 +55,9 @@ def test_boot_repairs_missing_segments_without_read(start_fault_cluster):
     assert cluster.consume_lines("events") == lines
 
 
-# A peer's read of the missing records also reveals the damage.
-@pytest.mark.known_bug(263, is_race=True)
 def test_boot_reports_partly_repaired_last_segment(start_fault_cluster):
     cluster = start_fault_cluster(**SLOW_REPAIR_OPTIONS | {"config": {"segment.bytes": "64MiB"}})
     fill_segments(cluster, SLOW_REPAIR_SEGMENT_COUNT)
     interrupt_repair(cluster)
-    with check_symptom():
-        wait_until(lambda: is_damaged(cluster, 3), "the damage to be found", timeout=3)
+    wait_until(lambda: is_damaged(cluster, 3), "the damage to be found")
+    wait_until(lambda: has_reported_repair(cluster), "the report of the repair")

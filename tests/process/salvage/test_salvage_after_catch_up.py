@@ -7,7 +7,6 @@ import pytest
 
 from harness.commands import wait_until
 from harness.scenarios.restores import wait_for_cluster_status
-from harness.symptoms import check_symptom
 
 pytestmark = pytest.mark.bug(168)
 
@@ -21,7 +20,6 @@ def measure_segments(cluster):
     return size
 
 
-@pytest.mark.known_bug(168, is_race=True)
 @pytest.mark.parametrize("has_checkpoint", [True, False], ids=["omitted", "deleted"])
 def test_salvage_during_catch_up(start_fault_cluster, has_checkpoint):
     cluster = start_fault_cluster(3, 1, transfer_rate="1MiB", checkpoint_interval="1m")
@@ -43,5 +41,4 @@ def test_salvage_during_catch_up(start_fault_cluster, has_checkpoint):
                         "--bootstrap", target.bootstrap, node_id=1)
     copied_lines = target.consume_lines("saved")
     assert copied_lines == lines[:len(copied_lines)]
-    with check_symptom():
-        assert len(copied_lines) > 3000
+    assert len(copied_lines) > 3000

@@ -52,6 +52,45 @@ TEST_F(Damage, RangeEndsAtNextIndexPoint) {
   EXPECT_EQ(primary.get_store().find_damaged_range(), (vsr::OffsetRange{Offset{29}, Offset{32}}));
 }
 
+TEST_F(Damage, IsFoundAgainAfterRestartWithoutRead) {
+  for (const int index : {1, 3}) primary.file_system.flip_bit(paths[index], 5 * kBatchSize);
+  primary.run_scrub_pass();
+  world.run_for(1s);
+  primary.machine.power_off();
+  primary.restart_replica();
+  world.run_for(1s);
+  EXPECT_EQ(primary.get_store().find_damaged_range({}).value().start, Offset{29});
+  EXPECT_EQ(primary.get_store().find_damaged_range(Offset{48}).value().start, Offset{77});
+  expect_repair(Offset{29});
+  EXPECT_TRUE(primary.list_files(".damaged").empty());
+}
+
+TEST_F(Damage, RestOfInterruptedRepairIsFoundAfterRestart) {
+  primary.file_system.truncate_file(paths[1], 0);
+  primary.run_scrub_pass();
+  world.run_for(1s);
+  const vsr::RecordChunk chunk = backup.read_chunk(Offset{24}).value();
+  ASSERT_TRUE(primary.repair_chunk(chunk));
+  // The marker still names the whole file.
+  primary.machine.power_off();
+  primary.restart_replica();
+  world.run_for(1s);
+  EXPECT_EQ(primary.get_store().find_damaged_range({}), (vsr::OffsetRange{chunk.range.end, Offset{48}}));
+}
+
+TEST_F(Damage, MarkerOfIntactRecordsIsRemoved) {
+  const Buffer intact = Buffer::copy_from(primary.file_system.read_file(paths[1]));
+  primary.file_system.flip_bit(paths[1], 5 * kBatchSize);
+  primary.run_scrub_pass();
+  world.run_for(1s);
+  ASSERT_EQ(primary.list_files(".damaged").size(), 1);
+  primary.file_system.overwrite_bytes(paths[1], 0, intact);
+  primary.restart_replica();
+  world.run_for(1s);
+  EXPECT_FALSE(primary.get_store().find_damaged_range({}));
+  EXPECT_TRUE(primary.list_files(".damaged").empty());
+}
+
 TEST_F(Damage, DetectsIntactBatchAtWrongOffset) {
   primary.file_system.overwrite_bytes(paths[1], 0, primary.file_system.read_file(paths[2]));
   expect_repair(Offset{24});
