@@ -30,6 +30,17 @@ bool has_unapplied_format_change(const vsr::Replica& protocol) {
   return false;
 }
 
+// A standby, or a replica that moves between volumes, does not run but can start at any time.
+bool has_unconverted_closed_replica(ReplicaSet& set, const control::ClusterMetadata& metadata) {
+  const FormatVersion version = control::get_active_versions(metadata).min;
+  return std::ranges::any_of(
+      set.get_context().store.list_states_below(version), [&](GroupId group) {
+        const control::Assignment* assignment = metadata.find_assignment(group);
+        return set.find_replica(group) == nullptr &&
+               (assignment == nullptr || !assignment->is_sealed);
+      });
+}
+
 ShardReport make_shard_report(Shard& shard, const control::ClusterMetadata& metadata,
                               bool should_check_conversion) {
   const ShardReplicas* replicas = shard.get_replicas();
@@ -47,6 +58,8 @@ ShardReport make_shard_report(Shard& shard, const control::ClusterMetadata& meta
     report.volume_positions[store.get_directory_id()] = store.get_wal_position();
   });
   if (!should_check_conversion) return report;
+  report.is_converted = !replicas->search_sets(
+      [&](ReplicaSet& set) { return has_unconverted_closed_replica(set, metadata); });
   replicas->for_each_replica([&](HostedReplica& replica) {
     const control::Topic* topic = metadata.find_topic(replica.get_group().topic);
     const format::DurableState& state = replica.get_protocol().get_durable_state();

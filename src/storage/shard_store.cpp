@@ -39,7 +39,8 @@ ShardStore::ShardStore(io::EventLoop& loop, const std::shared_ptr<ShardImage>& i
           }),
       commit_hints_(loop, image->path, image->commit_hints),
       max_entry_size_(context_.wal.get_max_entry_size()),
-      shard_count_(image->shard_count) {
+      shard_count_(image->shard_count),
+      directory_id_(image->directory_id) {
   context_.record_version(checkpoints_.get_log().get_newest_version());
   reclaimer_.set_unreadable_position(image->scan.first_unreadable_position);
   overflow_.open_files(image->overflow_files);
@@ -325,6 +326,14 @@ void ShardStore::purge_checkpoint_log(FormatVersion level, Function<void(Result<
         if (result) context_.newest_version = level;
         on_done(result);
       });
+}
+
+std::vector<GroupId> ShardStore::list_states_below(FormatVersion version) {
+  std::vector<GroupId> groups;
+  for (const auto& [group, slot] : catalog_.get_slots()) {
+    if (slot.live && slot.live->durable.format_version < version) groups.push_back(group);
+  }
+  return groups;
 }
 
 Result<> ShardStore::check_format_versions(FormatVersion level) {

@@ -114,6 +114,9 @@ class ShardStore {
     if (!context_.is_closing) context_.write_shard_record(nullptr);
   }
   std::size_t get_max_entry_size() const { return max_entry_size_; }
+  std::uint64_t get_directory_id() const { return directory_id_; }
+  // Returns the groups whose durable record is below version, whether or not they run.
+  std::vector<GroupId> list_states_below(FormatVersion version);
   // The end of the durable writes, for heartbeats.
   WalPosition get_wal_position() const {
     return context_.wal.get_durable_position() + context_.record.wal.discarded_size;
@@ -172,6 +175,7 @@ class ShardStore {
   CommitHints commit_hints_;
   std::size_t max_entry_size_;
   std::uint32_t shard_count_;
+  std::uint64_t directory_id_;
   // What the current pass of scrub_wal has not read yet.
   WalRange scrub_range_;
   std::unique_ptr<io::DiskQueue> scrub_queue_ =

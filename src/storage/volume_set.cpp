@@ -71,8 +71,14 @@ Result<VolumeSet> start_volumes(io::EventLoop& loop, const DirectoryOptions& opt
                                 absl::FunctionRef<Result<>(const DataDirectory&)> check,
                                 const VolumePreparer& prepare, VolumeFailures failures) {
   std::set<std::string> released_paths;
+  bool has_lost_volume = false;
   while (true) {
     VolumeSet volumes = TRY(inspect_volumes(loop.get_disk(), options, paths, failures));
+    if (has_lost_volume) {
+      // The remaining volumes need not list the lost one, which may have replaced their DiskId.
+      for (DataDirectory& directory : volumes.directories) directory.has_lost_sibling = true;
+      discard_proofs(volumes.directories, "a data directory has failed during this boot");
+    }
     std::string failed_path;
     const Result<bool> is_started =
         attempt_start(loop, volumes.directories, check, prepare, failed_path);
@@ -85,6 +91,10 @@ Result<VolumeSet> start_volumes(io::EventLoop& loop, const DirectoryOptions& opt
       continue;
     hit_probe<"storage.volume_failed_at_boot">();
     failures.emplace(failed_path, is_started.error());
+    has_lost_volume |=
+        std::ranges::any_of(volumes.directories, [&](const DataDirectory& directory) {
+          return directory.options.path == failed_path && !directory.is_empty;
+        });
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "vsr/protocol_entry.h"
 
 namespace vrlog::simulation {
 namespace {
@@ -15,12 +16,32 @@ bool has_lost_entries(const storage::RecoveredReplica& replica) {
          find_missing_op(replica);
 }
 
-std::uint64_t count_groups_with_lost_peer(SimulatedNode& node, SimulatedNode& damaged_node) {
+// Returns the member on node_id that a reconfiguration at the head of any log adds to each group.
+// A replica without proof accepts such a log only after that member has reported.
+std::map<GroupId, format::Member> find_joining_members(Cluster& cluster, NodeId node_id) {
+  std::map<GroupId, format::Member> members;
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    if (!node.is_running()) continue;
+    for (const auto& [group, replica] : node.read_usable_replicas()) {
+      if (replica.entries.empty() || !vsr::ends_epoch(replica.entries.back())) continue;
+      const format::Membership next = vsr::get_next_membership(replica.entries.back());
+      if (const format::Member* member = next.find_member(node_id)) members[group] = *member;
+    }
+  }
+  return members;
+}
+
+std::uint64_t count_groups_with_lost_peer(Cluster& cluster, SimulatedNode& node,
+                                          SimulatedNode& damaged_node) {
   if (!node.is_running() || !damaged_node.is_running()) return 0;
   const std::map<GroupId, storage::RecoveredReplica> remaining_replicas =
       damaged_node.read_usable_replicas();
+  const std::map<GroupId, format::Member> joining_members =
+      find_joining_members(cluster, damaged_node.get_id());
   return std::ranges::count_if(node.read_usable_replicas(), [&](const auto& item) {
     const format::Member* member = item.second.state->membership.find_member(damaged_node.get_id());
+    if (member == nullptr && joining_members.contains(item.first))
+      member = &joining_members.at(item.first);
     const auto found = remaining_replicas.find(item.first);
     return member != nullptr &&
            (found == remaining_replicas.end() || found->second.state->identity != *member ||
@@ -61,7 +82,7 @@ void return_failed_volumes(environment::World& world, SimulatedNode& node) {
       [on_statistics](node::Node& running) { running.collect_statistics(on_statistics); });
 }
 
-void resolve_freshness_wait(environment::World& world, SimulatedNode& node,
+void resolve_freshness_wait(environment::World& world, Cluster& cluster, SimulatedNode& node,
                             SimulatedNode& damaged_node) {
   const auto on_statistics = [&](const node::NodeStatistics& statistics) {
     std::uint64_t waiting_count = 0;
@@ -74,7 +95,7 @@ void resolve_freshness_wait(environment::World& world, SimulatedNode& node,
     if (waiting_count == 0) return;
     world.schedule_event({}, [&, waiting_count] {
       // An attestation covers the whole node, so it would also hide a wait without a lost peer.
-      if (waiting_count <= count_groups_with_lost_peer(node, damaged_node)) {
+      if (waiting_count <= count_groups_with_lost_peer(cluster, node, damaged_node)) {
         attest_disk(node);
       } else if (has_outdated_peer(node, damaged_node)) {
         reinstall_new_build(damaged_node);
@@ -93,7 +114,7 @@ void schedule_attestations(environment::World& world, Cluster& cluster,
                            SimulatedNode& damaged_node) {
   world.schedule_event(kAttestationInterval, [&] {
     for (SimulatedNode& node : cluster.get_nodes()) {
-      if (&node != &damaged_node) resolve_freshness_wait(world, node, damaged_node);
+      if (&node != &damaged_node) resolve_freshness_wait(world, cluster, node, damaged_node);
     }
     schedule_attestations(world, cluster, damaged_node);
   });

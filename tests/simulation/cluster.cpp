@@ -115,13 +115,14 @@ void Cluster::repeat_admin_call(const std::string& operation, const nlohmann::js
                                 absl::FunctionRef<bool(const Result<nlohmann::json>&)> is_done) {
   const Duration deadline = world_.get_elapsed_time() + kProgressTimeout;
   Result<nlohmann::json> last_result = make_error(ErrorCode::kTimeout, "no node answered");
+  // A call that outlasts its timeout still supplies the result, as a slow `cluster.verify` does.
+  const auto result = std::make_shared<std::optional<Result<nlohmann::json>>>();
   for (Duration delay = 20ms; world_.get_elapsed_time() < deadline;
        delay = std::min<Duration>(2 * delay, 1s)) {
-    const auto result = std::make_shared<std::optional<Result<nlohmann::json>>>();
     post_admin_call(operation, arguments,
                     [result](Result<nlohmann::json> value) { result->emplace(std::move(value)); });
     if (!world_.run_until([&] { return result->has_value(); }, 3s)) continue;
-    last_result = std::move(**result);
+    last_result = *std::exchange(*result, std::nullopt);
     if (is_done(last_result)) return;
     world_.run_for(delay);
   }
