@@ -55,9 +55,10 @@ void WalOverflow::open_files(const std::vector<ScannedOverflowFile>& files) {
 }
 
 void WalOverflow::request_space() {
-  if (context_.unapplied_size <= get_max_stalled_size() || context_.is_stopped() ||
-      std::exchange(is_busy_, true))
+  const std::uint64_t max_size = context_.wal.is_full() ? 0 : get_max_stalled_size();
+  if (context_.unapplied_size <= max_size || context_.is_stopped() || std::exchange(is_busy_, true))
     return;
+  stalled_tail_ = context_.wal.get_tail();
   candidates_ = list_ring_entries();
   stall_timer_->start_timer(context_.options.stall_timeout);
 }
@@ -66,6 +67,12 @@ bool WalOverflow::has_version_outside(format::VersionRange range) const {
   return !files_.empty() && std::ranges::any_of(catalog_.get_slots(), [&](const auto& item) {
     return item.second.live && item.second.live->index.has_overflow_version_outside(range);
   });
+}
+
+// A boot on old records can find the head within the space that is reserved for relocations.
+bool WalOverflow::is_relocation_blocked() const {
+  return context_.wal.is_full() && context_.wal.has_queued_relocations() &&
+         context_.wal.get_tail() == stalled_tail_;
 }
 
 std::vector<WalEntry> WalOverflow::list_ring_entries() const {
@@ -98,7 +105,8 @@ void WalOverflow::move_stalled_entries() {
   }
   const std::atomic<bool>* is_suspended = context_.options.is_overflow_suspended;
   // A part of the files would free nothing in the ring, and take the space that checkpoints need.
-  if (size <= get_max_stalled_size() || (is_suspended != nullptr && *is_suspended) ||
+  if (size <= (is_relocation_blocked() ? 0 : get_max_stalled_size()) ||
+      (is_suspended != nullptr && *is_suspended) ||
       unwritten_size > context_.space.get_space().available_bytes) {
     is_busy_ = false;
     return callbacks_.on_checked();

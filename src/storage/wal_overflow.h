@@ -26,7 +26,7 @@ class WalOverflow {
   // Adds the entries of files to the indexes. Precedes the addition of the ring's entries.
   void open_files(const std::vector<ScannedOverflowFile>& files);
   // A write or a group waits for space. If the entries that stay unapplied for stall_timeout exceed
-  // a quarter of the ring, all of them leave it.
+  // a quarter of the ring, or the ring has no space to relocate them, all of them leave it.
   void request_space();
   // Whether boot would use an entry of an overflow file with a version outside range.
   bool has_version_outside(format::VersionRange range) const;
@@ -47,6 +47,7 @@ class WalOverflow {
   std::uint64_t get_max_stalled_size() const {
     return context_.options.should_always_overflow ? 0 : context_.record.wal.size / 4;
   }
+  bool is_relocation_blocked() const;
   std::vector<WalEntry> list_ring_entries() const;
   // Returns null if entry has been applied or abandoned, or its replica has been replaced.
   const WalEntry* find_current_entry(const WalEntry& entry) const;
@@ -70,6 +71,8 @@ class WalOverflow {
   std::optional<std::vector<OverflowFile::weak_type>> unscrubbed_files_;
   // The unapplied entries of the ring when stall_timer_ started.
   std::vector<WalEntry> candidates_;
+  // The tail at that time.
+  WalPosition stalled_tail_ = 0;
   // From request_space until on_checked.
   bool is_busy_ = false;
   FileQueue file_queue_ = context_.create_file_queue();

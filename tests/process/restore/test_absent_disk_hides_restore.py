@@ -6,13 +6,11 @@ from harness.commands import VRLOG, run_command, wait_until
 from harness.scenarios.restored_groups import back_up_nodes
 from harness.scenarios.restores import restore_nodes
 from harness.scenarios.volumes import get_config_path, replace_setting
-from harness.symptoms import check_symptom
 from harness.upgrade import upgrade_node
 
 pytestmark = pytest.mark.bug(171)
 
 
-@pytest.mark.known_bug(171)
 def test_restore_is_detected_after_removal_of_a_disk(start_fault_cluster):
     cluster = start_fault_cluster(4, 1, 1, rack_count=3)
     cluster.run_admin("partition", "move", "events", 0, "--nodes", 4)
@@ -39,5 +37,4 @@ def test_restore_is_detected_after_removal_of_a_disk(start_fault_cluster):
                                   expected_status=None).returncode == 0
 
     wait_until(lambda: is_waiting() or try_append(), "a detection or an append")
-    with check_symptom():
-        assert is_waiting(), cluster.consume_lines("events")
+    assert is_waiting(), cluster.consume_lines("events")

@@ -9,7 +9,6 @@ from harness.load import Load
 from harness.reboot import list_witness_files
 from harness.scenarios.restored_groups import back_up_nodes
 from harness.scenarios.volumes import get_config_path, replace_setting
-from harness.symptoms import check_symptom
 
 pytestmark = pytest.mark.bug(174)
 
@@ -17,7 +16,6 @@ pytestmark = pytest.mark.bug(174)
 SNAPSHOT_AGE_SECONDS = 2.5
 
 
-@pytest.mark.known_bug(174, is_race=True)
 def test_restore_of_the_idle_disk_is_detected(start_fault_cluster):
     cluster = start_fault_cluster(4, 1, 1, rack_count=3, shard_count=1, checkpoint_interval=None,
                                   digest_interval=None)
@@ -50,5 +48,4 @@ def test_restore_of_the_idle_disk_is_detected(start_fault_cluster):
                                   expected_status=None).returncode == 0
 
     wait_until(lambda: is_waiting() or try_append(), "a detection or an append")
-    with check_symptom():
-        assert is_waiting(), cluster.consume_lines("events")
+    assert is_waiting(), cluster.consume_lines("events")

@@ -51,6 +51,33 @@ TEST_F(WalOverflowTest, StalledEntriesOfSeveralRingsBlockNoWriteAndNoViewChange)
   EXPECT_THAT(get_recovered_ops(1), testing::IsSupersetOf({2, 3, 4}));
 }
 
+TEST(WalOverflow, FreesATailThatOldRecordsPutOneRingBehindTheHead) {
+  TestNode node;
+  node.create_groups(3);
+  node.host->should_link_entries = true;
+  const WalPosition end = node.host->get_store().get_wal_position() + node.options.storage.wal_size;
+  node.write_entries({1}, kLargeBodySize);
+  std::map<std::string, Buffer> old_records;
+  for (const std::string& path : node.get_files().list_files()) {
+    if (path.starts_with("/data/shard-0/records-"))
+      old_records[path] = node.get_files().read_file(path);
+  }
+  while (node.host->get_store().get_wal_position() + (2 * io::kBlockSize) <= end) {
+    node.write_entries({0});
+    node.host->apply_entries(make_group(0));
+  }
+  node.machine.power_off();
+  for (const auto& [path, content] : old_records)
+    node.get_files().overwrite_bytes(path, 0, content);
+  ASSERT_TRUE(node.boot_node());
+  ASSERT_GE(node.host->get_store().get_wal_position(), end - io::kBlockSize);
+  node.host->append_entry(make_group(2), 100);
+  EXPECT_TRUE(node.world.run_until([&] { return node.host->is_idle(); }, 10s));
+  node.restart_node();
+  EXPECT_THAT(node.get_recovered_ops(1), testing::Contains(1));
+  EXPECT_THAT(node.get_recovered_ops(2), testing::Contains(1));
+}
+
 TEST_F(WalOverflowTest, StalledGroupsStayBackloggedAndOthersResume) {
   ShardStore& store = host->get_store();
   for (std::uint32_t index = 1; !store.is_backlogged(make_group(0)); ++index)
