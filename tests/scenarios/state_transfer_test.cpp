@@ -52,6 +52,7 @@ class SlowTransfer : public HistoryFixture {
     cluster.poll_admin(1, "partition.move",
                        {{"topic", "events"}, {"partition", 0}, {"nodes", {3, 1, 2}}});
     wait_until([&] { return is_primary(3); }, "the preferred primary");
+    append_records("first", 1);
     cluster.get_node(3).kill_process();
     append_records("a", 1);
     primary = is_primary(1) ? 1 : 2;
@@ -84,6 +85,16 @@ TEST_F(SlowTransfer, EndsOnceTheLogHasOvertakenIt) {
   EXPECT_LT(world.get_elapsed_time() - start, 1s);
   expect_equal_replicas();
   EXPECT_EQ(cluster.call_admin(1, "cluster.verify").at("differences"), Json::array());
+}
+
+TEST_F(SlowTransfer, KeepsItsRecordsForSalvageAcrossACrash) {
+  world.run_for(10min);
+  for (const int index : {1, 2}) cluster.get_node(index).kill_process();
+  world.run_for(1s);
+  const std::string imported = read_replica(3);
+  ASSERT_THAT(imported, testing::StartsWith("first0 a0 b0"));
+  start_nodes({3});
+  EXPECT_EQ(read_replica(3), imported);
 }
 
 }  // namespace

@@ -242,6 +242,28 @@ TEST_F(Volumes, AlternatingBootsAreDetectedAsARollback) {
   expect_wait_for_node_2();
 }
 
+// "/disk-1" lists no other volume, but the boot has seen that "/disk-2" has replaced its DiskId.
+TEST_F(Volumes, FailureOfTheNewerOneDuringABootIsNoRollback) {
+  for (const std::string path : {"/disk-2", "/disk-1"}) {
+    node.kill_process();
+    inject_errors(path);
+    start_nodes({1});
+    expect_records("first0");
+  }
+  node.kill_process();
+  node.machine.set_disk_hook([](const environment::DiskOperation& operation) {
+    return operation.path.starts_with("/disk-2") &&
+                   operation.kind == environment::DiskOperationKind::kWrite
+               ? DiskFault::kError
+               : DiskFault::kNone;
+  });
+  start_nodes({1});
+  world.run_for(10s);
+  ASSERT_FALSE(node.exit_error);
+  EXPECT_EQ(get_disk_state("/disk-2"), "failed");
+  expect_records("first0");
+}
+
 TEST_F(Volumes, UndetectedRollbackOfOneFormsNoMajority) {
   const std::string path = find_directory();
   const environment::DiskImage image = files.capture_image();
@@ -366,6 +388,28 @@ TEST_F(VolumeMove, ReplicaKeepsItsMembershipAndProof) {
   EXPECT_THAT(find_paths(1, "/segments/"), testing::Each(testing::Not(HasSubstr(source))));
   start_nodes({3});
   expect_records("first0 last0 moved0");
+}
+
+TEST_F(Volumes, MoveLeavesNoCallOfAVerificationUnanswered) {
+  const std::string source = find_directory();
+  const Duration start = world.get_elapsed_time();
+  int started_count = 0;
+  int consistent_count = 0;
+  files.limit_reported_space(source, 64 << 20);
+  while (std::ranges::any_of(find_paths(1, "/16-0/"),
+                             [&](auto& path) { return path.starts_with(source); })) {
+    ASSERT_LT(world.get_elapsed_time() - start, 60s);
+    if (!find_paths(1, "/incoming").empty()) {
+      ++started_count;
+      cluster.get_node(2).node->call_admin("cluster.verify", {}, [&](const Result<Json>& result) {
+        consistent_count += result && result->at("is_consistent") == true ? 1 : 0;
+      });
+    }
+    world.run_for(200us);
+  }
+  world.run_for(30s);
+  EXPECT_GT(started_count, 0);
+  EXPECT_EQ(consistent_count, started_count);
 }
 
 class InterruptedMove : public testing::TestWithParam<DiskFault> {};

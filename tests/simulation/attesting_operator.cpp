@@ -23,7 +23,8 @@ std::map<GroupId, format::Member> find_joining_members(Cluster& cluster, NodeId 
   for (SimulatedNode& node : cluster.get_nodes()) {
     if (!node.is_running()) continue;
     for (const auto& [group, replica] : node.read_usable_replicas()) {
-      if (replica.entries.empty() || !vsr::ends_epoch(replica.entries.back())) continue;
+      if (replica.entries.empty() || replica.entries.back().kind != format::EntryKind::kReconfigure)
+        continue;
       const format::Membership next = vsr::get_next_membership(replica.entries.back());
       if (const format::Member* member = next.find_member(node_id)) members[group] = *member;
     }

@@ -1,0 +1,168 @@
+// A snapshot restore of one volume of a node, which its other volume must not hide.
+#include "client_fixture.h"
+#include "partition/record_batch.h"
+
+namespace vrlog::control {
+namespace {
+
+using testing::HasSubstr;
+
+// Node 4 has the only replicas of "events" and "busy", on different volumes. The control group on
+// nodes 1 to 3 is the only witness of its positions.
+class VolumeRestore : public testing::Test {
+ protected:
+  static node::NodeOptions make_options() {
+    node::NodeOptions options;
+    options.data_directories = {"/disk-1", "/disk-2"};
+    return options;
+  }
+
+  VolumeRestore() {
+    cluster.call_admin(1, "cluster.init", {{"control_nodes", {1, 2, 3}}, {"format_version", 7}});
+    cluster.poll_admin(1, "cluster.status", {}, {{"live_node_count", 4}});
+    for (const char* name : {"events", "busy"}) {
+      cluster.call_admin(1, "topic.create",
+                         {{"name", name}, {"replicas", 1}, {"assignments", {{4}}}});
+      cluster.wait_until_healthy();
+    }
+    node.accept_clients();
+    restored_path = cluster.find_replica(4, "events").at("data_directory");
+    other_path = cluster.find_replica(4, "busy").at("data_directory");
+    EXPECT_NE(restored_path, other_path);
+    append_record("events");
+  }
+
+  void finalize_format() {
+    cluster.poll_admin(1, "upgrade.finalize", {});
+    cluster.wait_until_idle();
+  }
+
+  void append_record(const std::string& topic) {
+    const partition::Record record{.value = "value"};
+    const protocol::ProduceRequest request{
+        .topics = {{topic, {{0, partition::build_batch({&record, 1}, {})}}}}};
+    kafka::TestConnection connection(world, client_loop, node.options.kafka_advertised_address);
+    ASSERT_EQ(kafka::get_first_partition(connection.call_broker(request)).error,
+              protocol::KafkaError{});
+  }
+
+  // The snapshot lacks one record, whose position the control group has heard and committed.
+  environment::DiskImage take_outdated_snapshot() {
+    environment::DiskImage image = files.capture_image();
+    append_record("events");
+    world.run_for(15s);
+    return image;
+  }
+
+  // Returns how often the node has found that its disk was restored.
+  int reboot_node() {
+    int restart_count = 0;
+    node.machine.power_off();
+    node.start_process();
+    while (world.run_until([&] { return node.exit_error.has_value(); }, 20s) &&
+           node.exit_error->code == ErrorCode::kRestartRequired && ++restart_count < 5)
+      node.start_process();
+    node.accept_clients();
+    return restart_count;
+  }
+
+  void expect_detected_restore(const environment::DiskImage& image) {
+    node.machine.power_off();
+    files.restore_directory(image, restored_path, environment::RestoreLevel::kBlock);
+    EXPECT_EQ(reboot_node(), 1);
+    EXPECT_THAT(cluster.find_replica(4).at("wait_reason").get<std::string>(),
+                HasSubstr("confirm-restore"));
+  }
+
+  void set_isolated(bool is_isolated) {
+    for (const int index : {1, 2, 3}) cluster.set_partitioned(4, index, is_isolated);
+  }
+
+  NodeCluster cluster{4, 4, make_options()};
+  environment::World& world = cluster.world;
+  TestNode& node = cluster.get_node(4);
+  environment::FileSystem& files = node.machine.get_file_system();
+  io::EventLoop& client_loop = world.add_machine("client").start_process().get_loop();
+  std::string restored_path;
+  std::string other_path;
+};
+
+TEST_F(VolumeRestore, IsDetectedBesideABusyVolume) {
+  finalize_format();
+  const environment::DiskImage image = take_outdated_snapshot();
+  set_isolated(true);
+  for (int index = 0; index < 50; ++index) append_record("busy");
+  node.machine.power_off();
+  set_isolated(false);
+  expect_detected_restore(image);
+}
+
+TEST_F(VolumeRestore, IsDetectedBesideAnUnmountedVolume) {
+  finalize_format();
+  const environment::DiskImage image = take_outdated_snapshot();
+  node.machine.power_off();
+  files.wipe_directory(other_path);
+  expect_detected_restore(image);
+}
+
+TEST_F(VolumeRestore, IsDetectedByTheNextControlPrimaryAfterTheRemovalOfAVolume) {
+  finalize_format();
+  const environment::DiskImage image = take_outdated_snapshot();
+  node.options.data_directories = {restored_path};
+  EXPECT_EQ(reboot_node(), 0);
+  node.machine.power_off();
+  for (const int index : {1, 2, 3}) cluster.get_node(index).start_process();
+  expect_detected_restore(image);
+}
+
+TEST_F(VolumeRestore, IsDetectedOnTheReturnOfAnAbsentVolume) {
+  finalize_format();
+  const environment::DiskImage image = take_outdated_snapshot();
+  node.options.data_directories = {other_path};
+  EXPECT_EQ(reboot_node(), 0);
+  node.machine.power_off();
+  files.restore_directory(image, restored_path, environment::RestoreLevel::kBlock);
+  node.options.data_directories = {restored_path, other_path};
+  EXPECT_EQ(reboot_node(), 1);
+}
+
+TEST_F(VolumeRestore, FromBeforeTheFinalizeIsDetected) {
+  const environment::DiskImage image = take_outdated_snapshot();
+  finalize_format();
+  node.options.data_directories = {restored_path};
+  EXPECT_EQ(reboot_node(), 0);
+  expect_detected_restore(image);
+}
+
+TEST_F(VolumeRestore, OfOneSnapshotIsDetectedEachTimeAndThenAccepted) {
+  finalize_format();
+  node.options.data_directories = {restored_path};
+  EXPECT_EQ(reboot_node(), 0);
+  const environment::DiskImage image = take_outdated_snapshot();
+  for (int round = 0; round < 3; ++round) {
+    expect_detected_restore(image);
+    cluster.call_admin(4, "node.confirm_restore");
+    EXPECT_EQ(reboot_node(), 0);
+    append_record("events");
+  }
+}
+
+TEST_F(VolumeRestore, IsNotSuspectedAfterAnAbsenceOrARevert) {
+  finalize_format();
+  for (const std::vector<std::string>& paths :
+       {std::vector{restored_path}, std::vector{restored_path, other_path}}) {
+    node.options.data_directories = paths;
+    EXPECT_EQ(reboot_node(), 0);
+    append_record("events");
+  }
+  cluster.poll_admin(1, "upgrade.revert", {{"format_version", 7}});
+  EXPECT_EQ(reboot_node(), 0);
+  finalize_format();
+  node.shard_count = 2;
+  EXPECT_EQ(reboot_node(), 0);
+  append_record("busy");
+  EXPECT_EQ(cluster.call_admin(1, "cluster.verify").at("differences"), Json::array());
+}
+
+}  // namespace
+}  // namespace vrlog::control
