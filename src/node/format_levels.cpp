@@ -31,7 +31,8 @@ bool has_unapplied_format_change(const vsr::Replica& protocol) {
 }
 
 // A standby, or a replica that moves between volumes, does not run but can start at any time.
-bool has_unconverted_closed_replica(ReplicaSet& set, const control::ClusterMetadata& metadata) {
+bool has_unconverted_closed_replica(replica::ReplicaSet& set,
+                                    const control::ClusterMetadata& metadata) {
   const FormatVersion version = control::get_active_versions(metadata).min;
   return std::ranges::any_of(
       set.get_context().store.list_states_below(version), [&](GroupId group) {
@@ -46,21 +47,21 @@ ShardReport make_shard_report(Shard& shard, const control::ClusterMetadata& meta
   const ShardReplicas* replicas = shard.get_replicas();
   if (replicas == nullptr) return {};
   FormatVersion lowest_version = control::get_active_versions(metadata).min;
-  const auto has_older_writes = [&](ReplicaSet& set) {
+  const auto has_older_writes = [&](replica::ReplicaSet& set) {
     return set.get_context().store.has_writes_below(lowest_version);
   };
   should_check_conversion |= replicas->search_sets(has_older_writes);
   ShardReport report{replicas->get_wal_position(), replicas->are_all_disks_full(),
                      should_check_conversion};
-  replicas->for_each_set([&](ReplicaSet& set) {
+  replicas->for_each_set([&](replica::ReplicaSet& set) {
     const storage::ShardStore& store = set.get_context().store;
     report.newest_version = std::max(report.newest_version, store.get_newest_version());
     report.volume_positions[store.get_directory_id()] = store.get_wal_position();
   });
   if (!should_check_conversion) return report;
   report.is_converted = !replicas->search_sets(
-      [&](ReplicaSet& set) { return has_unconverted_closed_replica(set, metadata); });
-  replicas->for_each_replica([&](HostedReplica& replica) {
+      [&](replica::ReplicaSet& set) { return has_unconverted_closed_replica(set, metadata); });
+  replicas->for_each_replica([&](replica::HostedReplica& replica) {
     const control::Topic* topic = metadata.find_topic(replica.get_group().topic);
     const format::DurableState& state = replica.get_protocol().get_durable_state();
     // A sealed group may never commit again, so finalize leaves it at its version.

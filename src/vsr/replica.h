@@ -115,6 +115,7 @@ class Replica {
   // For salvage. It includes the intact entries around each hole of the log.
   std::vector<format::Entry> list_unapplied_entries() const;
   format::EntryId get_commit_id() const { return log_.get_id(commit_); }
+  Offset get_commit_end_offset() const { return log_.get_end_offset(commit_); }
   format::EntryId get_applied_id() const { return log_.get_id(applied_); }
   Offset get_applied_end_offset() const { return log_.get_end_offset(applied_); }
   const AppliedState& get_applied_state() const { return applied_state_; }

@@ -15,23 +15,21 @@
 #include "replica/host/proposal_tracker.h"
 #include "replica/replica_context.h"
 #include "replica/transfer/record_repair.h"
+#include "replica/transfer/served_calls.h"
 #include "replica/transfer/state_repair.h"
 #include "replica/transfer/state_transfer.h"
 #include "vsr/replica.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 // Runs one vsr::Replica: performs its I/O, applies its entries to the state machine, and passes
 // requests to the state machine while it leads.
 class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
  public:
-  using MachineFactory =
-      absl::FunctionRef<Result<std::unique_ptr<vsr::StateMachine>>(vsr::StateMachineHost&)>;
-
   // checkpoint is the file that boot.durable names, if any. It supplies boot.applied.
   static Result<std::unique_ptr<HostedReplica>> open_replica(
-      ReplicaContext& context, vsr::BootState boot,
-      const std::optional<storage::RecoveredCheckpoint>& checkpoint, MachineFactory create_machine);
+      ReplicaContext& context, const GroupType& type, vsr::BootState boot,
+      const std::optional<storage::RecoveredCheckpoint>& checkpoint);
 
   // Passes an event to the protocol as event(replica, now), and acts on its consequences.
   void send_event(auto event) {
@@ -90,6 +88,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   Lineage get_lineage() const;
 
   GroupId get_group() const { return group_; }
+  const GroupType& get_type() const { return type_; }
   bool is_leading() const { return leading_view_.has_value(); }
   vsr::Log take_log() { return replica_.take_log(); }
   // Precedes close_replica, which leaves the outcome of any pending proposal unknown.
@@ -113,6 +112,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   vsr::StateMachine& get_machine() const { return *machine_; }
   Checkpointer& get_checkpointer() { return checkpointer_; }
   SnapshotSource& get_snapshot_source() { return snapshot_source_; }
+  ServedCalls& get_served_calls() { return served_calls_; }
   // Not for use after close_replica.
   ForkMonitor& get_fork_monitor() { return *fork_monitor_; }
 
@@ -123,13 +123,14 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   // It only advances. A replica that is finishing admits no request.
   enum class Lifecycle : std::uint8_t { kServing, kFinishing, kClosed };
 
-  HostedReplica(ReplicaContext& context, vsr::BootState boot);
+  HostedReplica(ReplicaContext& context, const GroupType& type, vsr::BootState boot);
 
   // vsr::Effects
   void send_frame(NodeId node, const Buffer& frame) override;
   void write_entry(const format::Entry& entry) override;
   void write_state(const format::DurableState& state) override;
   void request_state_transfer(NodeId donor) override;
+  bool is_transferring_state() const override { return transfer_ != nullptr; }
   void archive_entries(const std::vector<format::Entry>& entries) override;
   bool should_defer_entries() override;
   bool has_entry_space(std::size_t size) override {
@@ -167,6 +168,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   bool may_descend_from_state(const ReplicaSnapshot& snapshot) const;
   void install_snapshot(Result<ReplicaSnapshot> snapshot, NodeId donor);
   void checkpoint_loaded_snapshot(ReplicaSnapshot snapshot);
+  bool is_transfer_obsolete() const;
   void repair_state(NodeId donor);
   void advance_replica();
   void advance_leadership_check();
@@ -185,6 +187,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
                      vsr::ProposalCallback on_outcome);
 
   ReplicaContext& context_;
+  const GroupType& type_;
   GroupId group_;
   vsr::Replica replica_;
   std::unique_ptr<vsr::StateMachine> machine_;
@@ -207,8 +210,11 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   std::unique_ptr<ForkMonitor> fork_monitor_ = std::make_unique<ForkMonitor>(context_, *this);
   SnapshotWorker snapshot_worker_{context_};
   SnapshotSource snapshot_source_{context_.loop};
-  // While it exists, no entry is applied.
+  ServedCalls served_calls_;
+  // Once it has started, no entry is applied.
   std::unique_ptr<StateTransfer> transfer_;
+  // The commit point when transfer_ was requested. Absent if it repairs the state.
+  std::optional<Op> transfer_commit_;
   // The first periodic tasks create it, so damage that boot finds waits for them.
   std::optional<RecordRepair> repair_;
   StateRepair state_repair_{context_, replica_, [this](NodeId donor) { repair_state(donor); }};
@@ -232,4 +238,4 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   Lifetime lifetime_;
 };
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -1,9 +1,9 @@
 #include "replica/transfer/replica_service.h"
 
-#include "node/salvage/salvage_source.h"
 #include "replica/history/record_checksum.h"
+#include "replica/transfer/salvage_source.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 namespace {
 
 constexpr std::size_t kMaxChunkSize = 4 << 20;
@@ -155,9 +155,10 @@ void serve_call(HostedReplica& replica, const CallArguments& arguments, CallCall
   } else if (!needs_records && replica.is_installing()) {
     on_done(CallFailure{"the replica is installing a snapshot"});
   } else {
+    on_done = replica.get_served_calls().add_call(std::move(on_done));
     std::visit([&](const auto& call) { answer_call(replica, call, std::move(on_done)); },
                arguments);
   }
 }
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

@@ -3,7 +3,7 @@
 #include "base/lifetime.h"
 #include "replica/replica_context.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 // Verifies that one donor's history continues the replica's, copies the records that the replica
 // lacks, and then fetches a snapshot that they cover. The record store keeps what was copied, so a
@@ -19,7 +19,8 @@ class StateTransfer {
 
   // Until this is true, the replica applies the entries that are committed already.
   bool has_started() const { return has_started_; }
-  // False while a chunk is being imported, which would overwrite records that are applied meanwhile.
+  // False while a chunk is being imported, which would overwrite records that are applied
+  // meanwhile.
   bool can_cancel() const { return !is_importing_; }
 
  private:
@@ -65,4 +66,4 @@ class StateTransfer {
   Lifetime lifetime_;
 };
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica

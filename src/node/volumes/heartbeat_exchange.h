@@ -11,15 +11,16 @@ namespace vrlog::node {
 class HeartbeatExchange {
  public:
   HeartbeatExchange(std::uint32_t shard_index, const ShardReplicas& replicas,
-                    const PeerSender& peers);
+                    const net::PeerSender& peers);
 
   // The boot has raised the position from this one.
   void set_boot_position(storage::WalPosition position) { boot_position_ = position; }
-  void send_heartbeats(ReplicaSet::HeartbeatsByNode heartbeats_by_node, std::uint32_t shard_count);
+  void send_heartbeats(replica::ReplicaSet::HeartbeatsByNode heartbeats_by_node,
+                       std::uint32_t shard_count);
 
   // Returns false, and tells the sender, if its disk has lost writes that it reported earlier, or
   // if another disk has replaced it.
-  bool check_wal_position(const net::PeerIdentity& sender, const HeartbeatBundle& bundle,
+  bool check_wal_position(const net::PeerIdentity& sender, const replica::HeartbeatBundle& bundle,
                           bool is_disk_replaced);
 
  private:
@@ -31,7 +32,7 @@ class HeartbeatExchange {
 
   std::uint32_t shard_index_;
   const ShardReplicas& replicas_;
-  const PeerSender& peers_;
+  const net::PeerSender& peers_;
   storage::WalPosition boot_position_;
   // Keyed by the sender's node and shard index.
   std::map<std::pair<NodeId, std::uint32_t>, WitnessedPosition> positions_;

@@ -1,10 +1,9 @@
-#include "node/salvage/salvage_source.h"
+#include "replica/transfer/salvage_source.h"
 
-#include "partition/partition.h"
 #include "storage/files.h"
 #include "storage/segment/salvage_reader.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 namespace {
 
 constexpr std::size_t kChunkSize = 1 << 20;
@@ -28,7 +27,8 @@ void read_damaged_range(HostedReplica& replica, vsr::OffsetRange range, SalvageR
       });
 }
 
-// The records of an interrupted state transfer were committed, so they take precedence over entries.
+// The records of an interrupted state transfer were committed, so they take precedence over
+// entries.
 void read_unconfirmed_tail(HostedReplica& replica, Offset start, SalvageRecords::Reply reply,
                            CallCallback on_done) {
   auto on_read = [&replica, start, reply = std::move(reply),
@@ -36,7 +36,8 @@ void read_unconfirmed_tail(HostedReplica& replica, Offset start, SalvageRecords:
     if (!batches) return on_done(CallFailure{batches.error().message});
     reply.batches = *batches;
     if (batches->empty())
-      add_entry_batches(replica.get_protocol().list_unapplied_entries(), start, reply);
+      add_entry_batches(replica.get_type(), replica.get_protocol().list_unapplied_entries(), start,
+                        reply);
     on_done(std::move(reply));
   };
   replica.get_machine().get_record_store()->read_unadopted_batches(start, std::move(on_read));
@@ -54,12 +55,12 @@ void add_stored_batches(const Buffer& batches, vsr::OffsetRange range,
   }
 }
 
-void add_entry_batches(std::span<const format::Entry> entries, Offset start,
+void add_entry_batches(const GroupType& type, std::span<const format::Entry> entries, Offset start,
                        SalvageRecords::Reply& reply) {
   BufferBuilder chunk;
   for (const format::Entry& entry : entries) {
     if (entry.end_offset <= start) continue;
-    const Buffer batches = partition::get_entry_batches(entry);
+    const Buffer batches = type.get_entry_batches(entry);
     const Offset first =
         batches.empty() ? entry.end_offset : storage::BatchView(batches).get_base_offset();
     if (first > start && chunk.empty()) reply.damage_end = first;
@@ -74,8 +75,7 @@ void salvage_records(HostedReplica& replica, Offset start, CallCallback on_done)
   vsr::RecordStore& records = *replica.get_machine().get_record_store();
   const vsr::ReplicaStatus status = replica.get_protocol().get_status();
   SalvageRecords::Reply reply{records.get_stored_range(), status.log_view, status.head};
-  const Offset low_watermark =
-      dynamic_cast<const partition::Partition&>(replica.get_machine()).get_offset_range().start;
+  const Offset low_watermark = replica.get_type().get_low_watermark(replica.get_machine());
   reply.stored.start = std::clamp(low_watermark, reply.stored.start, reply.stored.end);
   start = std::max(start, reply.stored.start);
   if (start >= reply.stored.end)
@@ -93,4 +93,4 @@ void salvage_records(HostedReplica& replica, Offset start, CallCallback on_done)
   records.read_chunk(start, kChunkSize, std::move(on_chunk));
 }
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica
