@@ -1,11 +1,35 @@
 #include "storage/segment/damage_markers.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
+
+#include "storage/files.h"
 
 namespace vrlog::storage {
 namespace {
 
 constexpr std::size_t kReadSize = 1 << 20;
+constexpr const char* kSuffix = "damaged";
+
+std::string get_damage_marker_path(const std::string& directory, OffsetInterval range) {
+  return fmt::format("{}/{:020}.{:020}.{}", directory, range.start, range.end, kSuffix);
+}
+
+Result<std::set<OffsetInterval>> list_damage_markers(io::Disk& disk, const std::string& directory) {
+  std::set<OffsetInterval> ranges;
+  const std::vector<std::string> file_names = TRY(list_names(disk, directory));
+  for (const std::string& file_name : file_names) {
+    const std::vector<absl::string_view> parts = absl::StrSplit(file_name, '.');
+    if (OffsetInterval range; parts.size() == 3 && parts[2] == kSuffix &&
+                              absl::SimpleAtoi(parts[0], &range.start.value) &&
+                              absl::SimpleAtoi(parts[1], &range.end.value)) {
+      ranges.insert(range);
+    }
+  }
+  return ranges;
+}
 
 // A marker is removed only after its successors are durable.
 Result<> replace_markers(io::Disk& disk, const std::string& directory,

@@ -14,7 +14,6 @@ namespace {
 constexpr const char* kDataSuffix = "segment";
 constexpr const char* kIndexSuffix = "index";
 constexpr const char* kExpiryMarkerSuffix = "expired";
-constexpr const char* kDamageMarkerSuffix = "damaged";
 constexpr std::size_t kScanSize = std::size_t{1} << 20U;
 
 std::string format_path(const SegmentName& name, const char* suffix) {
@@ -154,24 +153,6 @@ Result<std::vector<Offset>> list_expiry_markers(io::Disk& disk, const std::strin
     }
   }
   return offsets;
-}
-
-std::string get_damage_marker_path(const std::string& directory, OffsetInterval range) {
-  return fmt::format("{}/{:020}.{:020}.{}", directory, range.start, range.end, kDamageMarkerSuffix);
-}
-
-Result<std::set<OffsetInterval>> list_damage_markers(io::Disk& disk, const std::string& directory) {
-  std::set<OffsetInterval> ranges;
-  const std::vector<std::string> file_names = TRY(list_names(disk, directory));
-  for (const std::string& file_name : file_names) {
-    const std::vector<absl::string_view> parts = absl::StrSplit(file_name, '.');
-    if (OffsetInterval range; parts.size() == 3 && parts[2] == kDamageMarkerSuffix &&
-                              absl::SimpleAtoi(parts[0], &range.start.value) &&
-                              absl::SimpleAtoi(parts[1], &range.end.value)) {
-      ranges.insert(range);
-    }
-  }
-  return ranges;
 }
 
 Result<> check_segment_files(io::Disk& disk, const std::string& directory, Offset start,

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <set>
-
 #include <span>
 #include <string>
 
@@ -79,10 +77,6 @@ Result<> replace_with_copy(io::Disk& disk, const SegmentName& name);
 std::string get_expiry_marker_path(const std::string& directory, Offset start);
 // Returns the offsets of the markers in directory, in increasing order.
 Result<std::vector<Offset>> list_expiry_markers(io::Disk& disk, const std::string& directory);
-
-// An empty file that names offsets which were found damaged. See damage_markers.h.
-std::string get_damage_marker_path(const std::string& directory, OffsetInterval range);
-Result<std::set<OffsetInterval>> list_damage_markers(io::Disk& disk, const std::string& directory);
 
 // Returns kUnsupportedVersion if a file with records from start on has a layout that this build
 // cannot read. [start, end) are the offsets of the replica's checkpoint.
