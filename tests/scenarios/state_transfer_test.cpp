@@ -38,6 +38,8 @@ INSTANTIATE_TEST_SUITE_P(FormatVersions, LargeSnapshot, testing::Values(3, 4));
 class SlowTransfer : public HistoryFixture {
  protected:
   static constexpr int kRecordCount = 40;
+  static constexpr int kInterimPrimary = 1;
+  static constexpr int kBackup = 2;
 
   static node::NodeOptions make_slow_options() {
     node::NodeOptions options;
@@ -52,16 +54,15 @@ class SlowTransfer : public HistoryFixture {
     cluster.poll_admin(1, "partition.move",
                        {{"topic", "events"}, {"partition", 0}, {"nodes", {3, 1, 2}}});
     wait_until([&] { return is_primary(3); }, "the preferred primary");
+    cluster.get_node(kBackup).options.entry_cache_size = 1;
+    start_nodes({kBackup});
     append_records("first", 1);
+    cluster.wait_until_healthy();
     cluster.get_node(3).kill_process();
     append_records("a", 1);
-    primary = is_primary(1) ? 1 : 2;
-    const int backup = 3 - primary;
-    cluster.get_node(backup).options.entry_cache_size = 1;
-    start_nodes({backup});
     append_records("b", kRecordCount);
-    ASSERT_TRUE(is_primary(primary));
-    cluster.set_partitioned(3, primary, true);
+    ASSERT_TRUE(is_primary(kInterimPrimary));
+    cluster.set_partitioned(3, kInterimPrimary, true);
     start_nodes({3});
     wait_until([&] { return get_statistics(3).transfers.transferred_bytes > 0; }, "an import");
   }
@@ -70,15 +71,13 @@ class SlowTransfer : public HistoryFixture {
 
   void expect_equal_replicas() {
     world.run_for(1s);
-    EXPECT_EQ(read_replica(3), read_replica(3 - primary));
+    EXPECT_EQ(read_replica(3), read_replica(kBackup));
     EXPECT_TRUE(read_replica(3).ends_with("b39 c0"));
   }
-
-  int primary = 0;
 };
 
 TEST_F(SlowTransfer, EndsOnceTheLogHasOvertakenIt) {
-  cluster.set_partitioned(3, primary, false);
+  cluster.set_partitioned(3, kInterimPrimary, false);
   wait_until([&] { return is_primary(3); }, "the return of the preferred primary");
   const Duration start = world.get_elapsed_time();
   append_records("c", 1);

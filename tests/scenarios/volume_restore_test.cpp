@@ -142,6 +142,7 @@ TEST_F(VolumeRestore, OfOneSnapshotIsDetectedEachTimeAndThenAccepted) {
   for (int round = 0; round < 3; ++round) {
     expect_detected_restore(image);
     cluster.call_admin(4, "node.confirm_restore");
+    cluster.wait_until_healthy();
     EXPECT_EQ(reboot_node(), 0);
     append_record("events");
   }
