@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/disk_generation.h"
+#include "format/features.h"
 #include "net/identity.h"
 
 namespace vrlog::net {
@@ -17,10 +18,10 @@ inline DiskGeneration get_disk_generation(ProcessId process_id) {
   return DiskGeneration(static_cast<std::uint32_t>(process_id.value >> 32U));
 }
 
-// The process IDs of builds without format 4 are wholly random.
+// The process IDs that builds without format 4 have left in the metadata are wholly random.
 inline std::optional<DiskGeneration> find_disk_generation(ProcessId process_id,
                                                           format::VersionRange versions) {
-  if (versions.max < FormatVersion{4}) return std::nullopt;
+  if (!has_feature(versions.max, Feature::kPeerGenerations)) return std::nullopt;
   return get_disk_generation(process_id);
 }
 

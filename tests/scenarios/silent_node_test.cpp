@@ -1,0 +1,116 @@
+// Clients and reports beside a node that is paused, or that only some nodes reach.
+#include "fault_cluster.h"
+#include "known_bug.h"
+
+namespace vrlog::control {
+namespace {
+
+// A producer without idempotence of librdkafka, with a connection to each node. Node 1 is its
+// partition's primary, and is paused while a batch is in flight.
+class SilentPrimary : public testing::Test {
+ protected:
+  SilentPrimary() {
+    for (kafka::TestConnection* connection : {&primary, &second, &third}) {
+      connection->call_broker(protocol::ApiVersionsRequest{.software_name = "librdkafka",
+                                                           .software_version = "2.16.0"});
+      connection->call_broker(make_metadata_request());
+    }
+    primary.call_broker(make_append("initial"));
+    cluster.set_paused({1}, true);
+    primary.send_request(make_append("first"));
+  }
+
+  FaultCluster cluster;
+  kafka::TestConnection primary = cluster.connect_to(1);
+  kafka::TestConnection second = cluster.connect_to(2);
+  kafka::TestConnection third = cluster.connect_to(3);
+};
+
+// Only a response or a closed connection makes the client act before its own timeout of 60 s.
+TEST_F(SilentPrimary, ProducerIsNotified) {
+  cluster.append_value(2, "other");
+  cluster.run_for(8s);
+  const auto has_event = [](const kafka::TestConnection& connection) {
+    return connection.is_closed || !connection.frames.empty();
+  };
+  expect_known_bug(
+      417, [&] { EXPECT_TRUE(has_event(primary) || has_event(second) || has_event(third)); });
+}
+
+// When Metadata omits a broker, librdkafka 2.16 sends that broker's batches in flight again, behind
+// those that it has sent to the new leader.
+TEST_F(SilentPrimary, ResentBatchOvertakesNoLaterOne) {
+  cluster.wait_for_status(2, {{"live_node_count", 2}});
+  cluster.run_for(1s);
+  const protocol::MetadataResponse metadata =
+      cluster.try_request(2, make_metadata_request()).value();
+  const int leader = kafka::get_first_partition(metadata).leader_id;
+  ASSERT_THAT(leader, testing::AnyOf(2, 3));
+  cluster.append_value(leader, "second");
+  if (std::ranges::count(metadata.brokers, 1, &protocol::Broker::node_id) == 0)
+    cluster.try_append(leader, "first");
+  const Values values = cluster.read_values(2);
+  expect_known_bug(262, [&] { EXPECT_EQ(values, (Values{"initial", "second"})); });
+}
+
+TEST(FailedControlLink, ServingPartitionIsNeverReportedUnavailable) {
+  FaultCluster cluster({.members = {2, 3, 1}});
+  cluster.cut_links({1}, {2});
+  cluster.wait_for_status(1, {{"live_node_count", 2}});
+  std::set<std::string> reported_states;
+  for (int count = 0; count < 50; ++count) {
+    ASSERT_TRUE(cluster.try_append(3, "value"));
+    reported_states.insert(cluster.describe_partition(1).at("health").get<std::string>());
+    cluster.run_for(100ms);
+  }
+  expect_known_bug(
+      458, [&] { EXPECT_THAT(reported_states, testing::Not(testing::Contains("unavailable"))); });
+}
+
+// Nodes 2 and 3 do not reach each other, and the control primary reaches both.
+TEST(FailedBackupLink, ListingOfGroupsIsCompleteOrFails) {
+  FaultClusterOptions options;
+  options.node_options.slow_node_threshold = 10s;
+  FaultCluster cluster(options);
+  std::set<std::string> expected_groups;
+  for (int index = 0; index < 30; ++index) {
+    const std::string group_id = fmt::format("group-{}", index);
+    cluster.retry_request(1, make_commit(0, group_id));
+    expected_groups.insert(group_id);
+  }
+  cluster.wait_until_recovered();
+  const auto list_brokers = [&](int node, const protocol::MetadataRequest& request) {
+    const protocol::MetadataResponse response = cluster.try_request(node, request).value();
+    NodeIds brokers;
+    for (const protocol::Broker& broker : response.brokers) brokers.push_back(broker.node_id);
+    return brokers;
+  };
+  // Returns whether no broker that source names has answered with an error.
+  const auto check_listing = [&](int source) {
+    std::set<std::string> groups;
+    for (const int broker : list_brokers(source, make_metadata_request())) {
+      const auto listing = cluster.try_request(broker, protocol::ListGroupsRequest{}).value();
+      if (listing.error != protocol::kNoError) return false;
+      for (const protocol::ListedGroup& group : listing.groups) groups.insert(group.group_id);
+    }
+    EXPECT_EQ(groups, expected_groups);
+    return true;
+  };
+
+  cluster.cut_links({2}, {3});
+  cluster.wait_until(
+      [&] {
+        return std::ranges::count(list_brokers(2, make_metadata_request()), 3) == 0 &&
+               std::ranges::count(list_brokers(3, make_metadata_request()), 2) == 0;
+      },
+      "the omission of the peers");
+  check_listing(2);
+  check_listing(3);
+  protocol::MetadataRequest request_without_topics;
+  request_without_topics.topics.emplace();
+  EXPECT_THAT(list_brokers(2, request_without_topics), testing::UnorderedElementsAre(1, 2, 3));
+  cluster.wait_until([&] { return check_listing(2); }, "a listing without an error");
+}
+
+}  // namespace
+}  // namespace vrlog::control
