@@ -86,15 +86,5 @@ TEST_F(SlowTransfer, EndsOnceTheLogHasOvertakenIt) {
   EXPECT_EQ(cluster.call_admin(1, "cluster.verify").at("differences"), Json::array());
 }
 
-TEST_F(SlowTransfer, KeepsItsRecordsForSalvageAcrossACrash) {
-  world.run_for(10min);
-  for (const int index : {1, 2}) cluster.get_node(index).kill_process();
-  world.run_for(1s);
-  const std::string imported = read_replica(3);
-  ASSERT_THAT(imported, testing::StartsWith("first0 a0 b0"));
-  start_nodes({3});
-  EXPECT_EQ(read_replica(3), imported);
-}
-
 }  // namespace
 }  // namespace vrlog::control

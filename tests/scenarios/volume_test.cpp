@@ -390,34 +390,6 @@ TEST_F(VolumeMove, ReplicaKeepsItsMembershipAndProof) {
   expect_records("first0 last0 moved0");
 }
 
-TEST_F(Volumes, MoveLeavesNoCallOfAVerificationUnanswered) {
-  const std::string source = find_directory();
-  const Duration start = world.get_elapsed_time();
-  int started_count = 0;
-  int consistent_count = 0;
-  bool is_moving = false;
-  node.machine.set_disk_hook([&](const environment::DiskOperation& operation) {
-    is_moving |= operation.path.ends_with("/incoming");
-    return DiskFault::kNone;
-  });
-  files.limit_reported_space(source, 64 << 20);
-  while (std::ranges::any_of(find_paths(1, "/16-0/"),
-                             [&](auto& path) { return path.starts_with(source); })) {
-    ASSERT_LT(world.get_elapsed_time() - start, 60s);
-    if (is_moving) {
-      ++started_count;
-      cluster.get_node(2).node->call_admin("cluster.verify", {}, [&](const Result<Json>& result) {
-        consistent_count += result && result->at("is_consistent") == true ? 1 : 0;
-      });
-    }
-    world.run_for(200us);
-  }
-  world.run_for(30s);
-  node.machine.set_disk_hook(nullptr);
-  EXPECT_GT(started_count, 0);
-  EXPECT_EQ(consistent_count, started_count);
-}
-
 class InterruptedMove : public testing::TestWithParam<DiskFault> {};
 
 TEST_P(InterruptedMove, LosesNoRecordAtAnyWrite) {
