@@ -26,16 +26,6 @@ Json convert_argument(const Arguments& arguments, const Option& option) {
   }
 }
 
-Result<> check_repeated_keys(const Arguments& arguments, const std::string& name) {
-  const std::map<std::string, std::string> values = arguments.get_key_values(name);
-  for (const std::string& text : arguments.get_texts(name)) {
-    const std::string key = text.substr(0, text.find('='));
-    if (text.substr(key.size() + 1) != values.at(key))
-      return make_error(ErrorCode::kInvalidArgument, "{} gives {:?} two values", name, key);
-  }
-  return {};
-}
-
 // Returns the arguments with which a poll starts nothing again that response reports as started.
 Json make_poll_arguments(const Json& response) {
   Json arguments{{"is_poll", true}};
@@ -70,6 +60,16 @@ Result<> run_admin_command(const AdminCommand& command, const Arguments& argumen
 }
 
 }  // namespace
+
+Result<> check_repeated_keys(const Arguments& arguments, const std::string& name) {
+  const std::map<std::string, std::string> values = arguments.get_key_values(name);
+  for (const std::string& text : arguments.get_texts(name)) {
+    const std::string key = text.substr(0, text.find('='));
+    if (text.substr(key.size() + 1) != values.at(key))
+      return make_error(ErrorCode::kInvalidArgument, "{} gives {:?} two values", name, key);
+  }
+  return {};
+}
 
 Parameter make_rack_force_parameter() {
   return {"force",

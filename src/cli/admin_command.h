@@ -11,6 +11,9 @@ struct Parameter {
   Option option;
 };
 
+// Fails if the KEY=VALUE option name gives a key two values.
+Result<> check_repeated_keys(const Arguments& arguments, const std::string& name);
+
 // The --force of the commands that move replicas.
 Parameter make_rack_force_parameter();
 

@@ -22,6 +22,11 @@ EARLIEST_TIMESTAMP = -2
 CONTROL_BIT = 0x20
 PRODUCER_ID = 7
 TOPIC_ID_METADATA_VERSION = 12
+SHARE_OFFSETS_KEY = 90
+
+
+def encode_compact_string(text: str) -> bytes:
+    return bytes([len(text) + 1]) + text.encode()
 
 
 @dataclass
@@ -69,35 +74,58 @@ class MockKafka(socketserver.ThreadingTCPServer):
         self.broker = (1, "127.0.0.1", port)
         self.topics: dict[str, list[MockLog]] = {}
         self.has_topic_ids = True
-        self.settings: dict[str, str] = {}
+        self.settings: dict[str, str | None] = {}
+        # The keys of settings that are defaults of the broker.
+        self.default_keys: set[str] = set()
+        # The one topic that each share group has offsets for.
+        self.share_groups: dict[str, str] = {}
         # The committed offsets by group and partition index.
         self.commits: dict[str, dict[int, int]] = {}
         self.handlers: dict[Any, Any] = {
-            ApiVersionRequest[0]: lambda _: (0, [(request.API_KEY, 0, request.API_VERSION)
-                                                 for request in self.handlers]),
+            ApiVersionRequest[0]: self.list_api_versions,
             # librdkafka reads record batches only from a broker that could also store them.
             ProduceRequest[3]: None,
-            MetadataRequest[1]: self.describe_topics,
+            MetadataRequest[4]: self.describe_topics,
             OffsetRequest[1]: self.list_offsets,
             FetchRequest[4]: self.fetch_batches,
             DescribeConfigsRequest[0]: self.describe_settings,
-            ListGroupsRequest[0]: lambda _: (0, [(group, "consumer") for group in self.commits]),
+            ListGroupsRequest[0]: lambda _: (0, [(group, "consumer") for group in self.commits]
+                                             + [(group, "share") for group in self.share_groups]),
             DescribeGroupsRequest[0]: lambda request: (
                 [(0, group, "Empty", "consumer", "", []) for group in request.groups],),
             GroupCoordinatorRequest[0]: lambda _: (0, *self.broker),
             OffsetFetchRequest[1]: self.fetch_commits}
 
+    def list_api_versions(self, _: Any) -> Any:
+        versions = {request.API_KEY: request.API_VERSION for request in self.handlers}
+        versions[SHARE_OFFSETS_KEY] = 0
+        if self.has_topic_ids:
+            versions[MetadataRequest[0].API_KEY] = TOPIC_ID_METADATA_VERSION
+        return 0, [(key, 0, version) for key, version in versions.items()]
+
     def describe_topics(self, request: Any) -> Any:
-        return [(*self.broker, None)], 1, [
+        return 0, [(*self.broker, None)], None, 1, [
             (0 if name in self.topics else UNKNOWN_TOPIC, name, False,
              [(0, index, 1, [1], [1]) for index in range(len(self.topics.get(name, [])))])
             for name in (self.topics if request.topics is None else request.topics)]
 
-    def encode_topic_id(self, request: bytes) -> bytes:
-        """Answers Metadata version 12, which kafka-python lacks, for one short topic name."""
-        name = request[19:18 + request[18]]
-        return struct.pack(f">xiBxiBhB{len(name)}s16s?Bixx", 0, 1, 1, 2, 0, len(name) + 1, name,
-                           self.topics[name.decode()][0].topic_id.bytes, False, 1, 0)
+    def encode_topic_ids(self, request: bytes) -> bytes:
+        """Answers Metadata version 12, which kafka-python lacks, for at most one short name."""
+        node_id, host, port = self.broker
+        header = (struct.pack(">xiBi", 0, 2, node_id) + encode_compact_string(host)
+                  + struct.pack(">ixxxi", port, node_id))
+        if request[1] == 1:
+            return header + b"\1\0"
+        name = request[19:18 + request[18]].decode()
+        return (header + struct.pack(">Bh", 2, 0) + encode_compact_string(name)
+                + struct.pack(">16s?Bixx", self.topics[name][0].topic_id.bytes, False, 1, 0))
+
+    def encode_share_offsets(self, request: bytes) -> bytes:
+        """Answers DescribeShareGroupOffsets version 0 for one short group ID."""
+        group = request[3:2 + request[2]].decode()
+        return (struct.pack(">xiB", 0, 2) + encode_compact_string(group) + b"\2"
+                + encode_compact_string(self.share_groups[group])
+                + struct.pack(">16xBiqihxxxhxxx", 2, 0, 1, 0, 0, 0))
 
     def list_offsets(self, request: Any) -> Any:
         def find_offset(log: MockLog, timestamp: int) -> int:
@@ -120,7 +148,8 @@ class MockKafka(socketserver.ThreadingTCPServer):
                            for index, offset, _ in queries]) for name, queries in request.topics]
 
     def describe_settings(self, request: Any) -> Any:
-        entries = [(key, value, False, False, False) for key, value in self.settings.items()]
+        entries = [(key, value, False, key in self.default_keys, False)
+                   for key, value in self.settings.items()]
         return 0, [(0, None, kind, name, entries) for kind, name, _ in request.resources]
 
     def fetch_commits(self, request: Any) -> Any:
@@ -136,17 +165,17 @@ class RequestHandler(socketserver.StreamRequestHandler):
         while prefix := self.rfile.read(4):
             frame = self.rfile.read(int.from_bytes(prefix, "big"))
             key, version, correlation_id, client_id_size = struct.unpack_from(">hhih", frame)
-            request_type = next(known for known in self.server.handlers if known.API_KEY == key)
-            request = frame[10 + client_id_size:]
-            encode_response = request_type.RESPONSE_TYPE.SCHEMA.encode
-            if version == request_type.API_VERSION:
-                body = encode_response(
-                    self.server.handlers[request_type](request_type.decode(request)))
-            elif key != MetadataRequest[0].API_KEY:
-                body = encode_response((UNSUPPORTED_VERSION, []))
-            elif version == TOPIC_ID_METADATA_VERSION and self.server.has_topic_ids:
-                body = self.server.encode_topic_id(request)
-            else:
-                # Kafka closes the connection.
-                return
+            body = self.encode_response(key, version, frame[10 + client_id_size:])
             self.wfile.write(struct.pack(">ii", 4 + len(body), correlation_id) + body)
+
+    def encode_response(self, key: int, version: int, request: bytes) -> bytes:
+        if key == SHARE_OFFSETS_KEY:
+            return self.server.encode_share_offsets(request)
+        if (key, version) == (MetadataRequest[0].API_KEY, TOPIC_ID_METADATA_VERSION):
+            return self.server.encode_topic_ids(request)
+        request_type = next(known for known in self.server.handlers if known.API_KEY == key)
+        encode_fields = request_type.RESPONSE_TYPE.SCHEMA.encode
+        if version != request_type.API_VERSION:
+            return bytes(encode_fields((UNSUPPORTED_VERSION, [])))
+        return bytes(
+            encode_fields(self.server.handlers[request_type](request_type.decode(request))))

@@ -52,13 +52,12 @@ Result<KafkaClient> KafkaClient::create_client(const Arguments& arguments) {
   // OpenSSL writes to sockets without MSG_NOSIGNAL.
   std::signal(SIGPIPE, SIG_IGN);
   io::raise_descriptor_limit();
-  KafkaClient client;
-  client.addresses_ = arguments.get_addresses("--bootstrap");
-  client.timeout_ = arguments.get_duration("--timeout");
-  client.credentials_ = {arguments.get_text("--tls-ca-file"), arguments.get_text("--user")};
-  if (!client.credentials_.user.empty())
-    client.credentials_.password = TRY(read_password(arguments));
-  return client;
+  KafkaCredentials credentials{.user = arguments.get_text("--user")};
+  if (const std::string ca_file = arguments.get_text("--tls-ca-file"); !ca_file.empty())
+    credentials.tls = TlsSettings{.ca_location = ca_file};
+  if (!credentials.user.empty()) credentials.password = TRY(read_password(arguments));
+  return KafkaClient(arguments.get_addresses("--bootstrap"), std::move(credentials),
+                     arguments.get_duration("--timeout"));
 }
 
 Result<> KafkaClient::run_with_retries(absl::FunctionRef<Result<>()> attempt) {
@@ -87,7 +86,7 @@ Result<protocol::MetadataResponse> KafkaClient::fetch_metadata(
   auto response = TRY(call_any_broker(protocol::MetadataRequest{.topics = std::move(topics)}));
   brokers_.clear();
   for (const protocol::Broker& broker : response.brokers) {
-    const io::Address address{broker.host, static_cast<std::uint16_t>(broker.port)};
+    const io::Address address = get_address(broker);
     brokers_[broker.node_id] = address;
     if (std::ranges::find(addresses_, address) == addresses_.end()) addresses_.push_back(address);
   }
@@ -151,20 +150,24 @@ Result<std::uint64_t> KafkaClient::fetch_max_request_size(const std::set<std::st
       for (const auto& [index, leader_id] : *TRY(get_leaders(topic)))
         addresses[leader_id] = TRY(find_leader(topic, index));
     }
-    for (const auto& [id, address] : addresses) {
-      const protocol::DescribeConfigsRequest request{
-          .resources = {{protocol::kBrokerResource, std::to_string(id),
-                         std::vector<std::string>{"socket.request.max.bytes"}}}};
-      const protocol::DescribedResource result = TRY(call_broker(address, request)).results.at(0);
-      if (protocol::is_retriable(result.error))
-        return check_kafka_error(result.error, fmt::format("settings of node {}", id));
-      for (const protocol::DescribedConfig& config : result.configs)
-        max_size =
-            std::min(max_size, TRY(node::parse_integer(config.value.value_or(""), 1, UINT32_MAX)));
-    }
+    for (const auto& [id, address] : addresses)
+      max_size =
+          std::min(max_size, TRY(fetch_request_size_limit({id, address.host, address.port})));
     return {};
   }));
   return max_size;
+}
+
+Result<std::uint64_t> KafkaClient::fetch_request_size_limit(const protocol::Broker& broker) {
+  const protocol::DescribeConfigsRequest request{
+      .resources = {{protocol::kBrokerResource, std::to_string(broker.node_id),
+                     std::vector<std::string>{"socket.request.max.bytes"}}}};
+  const protocol::DescribedResource result =
+      TRY(call_broker(get_address(broker), request)).results.at(0);
+  if (protocol::is_retriable(result.error))
+    TRY(check_kafka_error(result.error, fmt::format("settings of node {}", broker.node_id)));
+  if (result.configs.empty()) return UINT32_MAX;
+  return node::parse_integer(result.configs[0].value.value_or(""), 1, UINT32_MAX);
 }
 
 Result<io::Address> KafkaClient::find_leader(const std::string& topic, std::int32_t partition) {

@@ -17,10 +17,17 @@ using PartitionOffsets = std::map<std::int32_t, std::int64_t>;
 // --bootstrap, --timeout and the credentials.
 std::vector<Option> make_kafka_options();
 
+inline io::Address get_address(const protocol::Broker& broker) {
+  return {broker.host, static_cast<std::uint16_t>(broker.port)};
+}
+
 // A blocking Kafka client.
 class KafkaClient {
  public:
   static Result<KafkaClient> create_client(const Arguments& arguments);
+  KafkaClient() = default;
+  KafkaClient(std::vector<io::Address> addresses, KafkaCredentials credentials, Duration timeout)
+      : credentials_(std::move(credentials)), timeout_(timeout), addresses_(std::move(addresses)) {}
 
   // Repeats attempt, with fresh metadata, while it fails with kUnavailable and --timeout has not
   // expired. The other methods make one attempt unless they say otherwise.
@@ -62,13 +69,13 @@ class KafkaClient {
   // Sends the results of make_request until it returns nullopt, with several in flight. Calls
   // on_response in their order, up to the first error that it returns.
   template <typename Request>
-  Result<> pipeline_requests(const io::Address& address, auto make_request, auto on_response) {
-    constexpr int kMaxInFlightCount = 5;
+  Result<> pipeline_requests(const io::Address& address, auto make_request, auto on_response,
+                             std::size_t max_in_flight_count = 5) {
     TRY(get_connection(address));
     // After an error, the connection closes with this entry.
     auto entry = connections_.extract(address);
-    for (int in_flight_count = 0;; --in_flight_count) {
-      for (; in_flight_count < kMaxInFlightCount; ++in_flight_count) {
+    for (std::size_t in_flight_count = 0;; --in_flight_count) {
+      for (; in_flight_count < max_in_flight_count; ++in_flight_count) {
         const std::optional<Request> request = make_request();
         if (!request) break;
         TRY(entry.mapped().write_request(*request));
@@ -113,6 +120,8 @@ class KafkaClient {
   // Retries. Returns the lowest max_request_size of the leaders of topics, or UINT32_MAX if they
   // are too old to report it.
   Result<std::uint64_t> fetch_max_request_size(const std::set<std::string>& topics);
+  // The same for one broker, in one attempt.
+  Result<std::uint64_t> fetch_request_size_limit(const protocol::Broker& broker);
   void limit_timeout(Duration timeout) { timeout_ = std::min(timeout_, timeout); }
   // Unlike limit_timeout, it leaves the time for each response as it is.
   void limit_retry_duration(Duration duration) { max_retry_duration_ = duration; }

@@ -1,8 +1,8 @@
 #include "cli/kafka/connection.h"
 
-#include <openssl/err.h>
 #include <openssl/rand.h>
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 #include <poll.h>
 
 #include "kafka/protocol/sasl.h"
@@ -14,12 +14,13 @@ namespace {
 
 constexpr std::size_t kMaxResponseSize = std::size_t{256} << 20U;
 
-std::string describe_socket_error() {
-  const auto error = ERR_peek_error();
-  ERR_clear_error();
-  if (ERR_SYSTEM_ERROR(error)) return std::strerror(ERR_GET_REASON(error));
-  const char* reason = ERR_reason_error_string(error);
-  return reason != nullptr ? reason : "the broker closed the connection";
+// Later versions of Fetch identify topics by ID instead of by name.
+constexpr protocol::ApiVersion kMaxApiVersion = 12;
+
+bool is_ip_address(const std::string& host) {
+  const std::shared_ptr<ASN1_OCTET_STRING> address(a2i_IPADDRESS(host.c_str()),
+                                                   ASN1_OCTET_STRING_free);
+  return address != nullptr;
 }
 
 }  // namespace
@@ -38,28 +39,45 @@ Result<KafkaConnection> KafkaConnection::open_connection(const io::Address& addr
   KafkaConnection connection;
   connection.address_ = address;
   connection.timeout_ = timeout;
-  TRY(connection.connect_socket(credentials.ca_file));
+  connection.client_id_ = credentials.client_id;
+  TRY(connection.connect_socket(credentials.tls));
+  TRY(connection.fetch_api_versions());
   if (!credentials.user.empty()) TRY(connection.authenticate_user(credentials));
   return connection;
 }
 
-Result<> KafkaConnection::connect_socket(const std::string& ca_file) {
-  const std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_client_method()), SSL_CTX_free);
-  if (!ca_file.empty() && SSL_CTX_load_verify_file(context.get(), ca_file.c_str()) != 1) {
-    return make_error(ErrorCode::kIo, "cannot load {}: {}", ca_file, describe_socket_error());
+Result<protocol::ApiVersion> KafkaConnection::select_version(const protocol::Api& api) const {
+  if (const auto found = apis_.find(api.key); found != apis_.end()) {
+    const protocol::ApiVersion version =
+        std::min({api.max_version, found->second.max_version, kMaxApiVersion});
+    if (version >= std::max(api.min_version, found->second.min_version)) return version;
   }
-  socket_.reset(ca_file.empty() ? BIO_new(BIO_s_connect()) : BIO_new_ssl_connect(context.get()),
-                BIO_free_all);
+  return make_error(ErrorCode::kUnsupportedVersion, "{} lacks {}", address_, api.name);
+}
+
+Result<> KafkaConnection::fetch_api_versions() {
+  const auto response = TRY(send_request(protocol::ApiVersionsRequest{}));
+  TRY(check_kafka_error(response.error, fmt::format("{}: ApiVersions", address_)));
+  for (const protocol::SupportedApi& api : response.apis) apis_[api.api_key] = api;
+  return {};
+}
+
+Result<> KafkaConnection::connect_socket(const std::optional<TlsSettings>& tls) {
   SSL* session = nullptr;
-  if (!ca_file.empty()) {
+  if (tls) {
+    const std::shared_ptr<SSL_CTX> context = TRY(create_tls_context(*tls));
+    socket_.reset(BIO_new_ssl_connect(context.get()), BIO_free_all);
     BIO_get_ssl(socket_.get(), &session);
-    SSL_set_verify(session, SSL_VERIFY_PEER, nullptr);
-    CHECK(SSL_set1_host(session, address_.host.c_str()) == 1);
+    if (tls->should_verify_host) CHECK(SSL_set1_host(session, address_.host.c_str()) == 1);
+    // A proxy can route by the server name, which must not be an IP address (RFC 6066).
+    if (!is_ip_address(address_.host)) SSL_set_tlsext_host_name(session, address_.host.c_str());
+  } else {
+    socket_.reset(BIO_new(BIO_s_connect()), BIO_free_all);
   }
   BIO_set_conn_hostname(socket_.get(), fmt::format("{}", address_).c_str());
   BIO_set_conn_mode(socket_.get(), BIO_SOCK_NONBLOCK | BIO_SOCK_NODELAY);
   while (BIO_do_connect(socket_.get()) <= 0) {
-    if (session != nullptr && SSL_get_verify_result(session) != X509_V_OK) {
+    if (tls && tls->should_verify_certificate && SSL_get_verify_result(session) != X509_V_OK) {
       return make_error(ErrorCode::kPermissionDenied, "{}: invalid certificate: {}", address_,
                         X509_verify_cert_error_string(SSL_get_verify_result(session)));
     }
@@ -121,7 +139,7 @@ Result<> KafkaConnection::read_bytes(MutableBytes output) {
 
 Result<> KafkaConnection::wait_for_socket() {
   if (!BIO_should_retry(socket_.get())) {
-    return make_error(ErrorCode::kUnavailable, "{}: {}", address_, describe_socket_error());
+    return make_error(ErrorCode::kUnavailable, "{}: {}", address_, describe_openssl_error());
   }
   pollfd request{};
   request.fd = BIO_get_fd(socket_.get(), nullptr);

@@ -2,31 +2,37 @@
 
 #include <openssl/types.h>
 
+#include <map>
 #include <memory>
 
 #include "base/time.h"
+#include "cli/kafka/tls_settings.h"
 #include "io/network.h"
 #include "kafka/protocol/frame.h"
+#include "kafka/protocol/metadata.h"
 #include "kafka/security/scram.h"
 
 namespace vrlog::cli {
 
 namespace protocol = kafka::protocol;
 
+inline constexpr const char* kDefaultClientId = "vrlog";
+
 struct KafkaCredentials {
-  // Enables TLS.
-  std::string ca_file;
+  std::optional<TlsSettings> tls;
   // Enables SASL.
   std::string user;
   std::string password;
   std::string mechanism = kafka::kScramSha256;
+  std::string client_id = kDefaultClientId;
 };
 
 // Returns kUnavailable for an error that is retriable, and kFailedPrecondition for any other.
 Result<> check_kafka_error(protocol::KafkaError error, std::string_view subject,
                            const std::optional<std::string>& broker_message = std::nullopt);
 
-// A blocking connection to one broker. Discard it after an error; kUnavailable is retriable.
+// A blocking connection to one broker. Discard it after an error; kUnavailable is retriable, and
+// kUnsupportedVersion means that the broker lacks the request.
 class KafkaConnection {
  public:
   static Result<KafkaConnection> open_connection(const io::Address& address,
@@ -42,27 +48,22 @@ class KafkaConnection {
   // read_response returns the responses in the order of the requests.
   template <typename Request>
   Result<> write_request(const Request& request) {
-    return write_bytes(
-        protocol::encode_request(request, kVersion<Request>, ++correlation_id_, "vrlog"));
+    const protocol::ApiVersion version = TRY(select_version(Request::kApi));
+    return write_bytes(protocol::encode_request(request, version, ++correlation_id_, client_id_));
   }
 
   template <typename Request>
   Result<typename Request::Response> read_response() {
     const Buffer frame = TRY(read_frame());
-    return protocol::decode_response<Request>(frame, kVersion<Request>, ++response_count_);
+    return protocol::decode_response<Request>(frame, TRY(select_version(Request::kApi)),
+                                              ++response_count_);
   }
 
  private:
-  // The versions are not negotiated, so nodes of older releases must accept them.
-  template <typename Request>
-  static constexpr protocol::ApiVersion kVersion = []() -> protocol::ApiVersion {
-    if (Request::kApi.name == "ListOffsets") return 6;
-    if (Request::kApi.name == "ListGroups") return 4;
-    // Later versions of Fetch identify topics by ID instead of by name.
-    return std::min<protocol::ApiVersion>(Request::kApi.max_version, 12);
-  }();
-
-  Result<> connect_socket(const std::string& ca_file);
+  // Returns the highest version that both sides support.
+  Result<protocol::ApiVersion> select_version(const protocol::Api& api) const;
+  Result<> connect_socket(const std::optional<TlsSettings>& tls);
+  Result<> fetch_api_versions();
   Result<> authenticate_user(const KafkaCredentials& credentials);
   Result<> write_bytes(Bytes request);
   Result<Buffer> read_frame();
@@ -72,6 +73,9 @@ class KafkaConnection {
 
   io::Address address_;
   Duration timeout_{};
+  std::string client_id_;
+  // What the broker serves, by API key. Every broker serves version 0 of ApiVersions.
+  std::map<std::int16_t, protocol::SupportedApi> apis_{{protocol::kApiVersionsKey, {}}};
   std::shared_ptr<BIO> socket_;
   std::int32_t correlation_id_ = 0;
   std::int32_t response_count_ = 0;

@@ -1,5 +1,5 @@
 #include "cli/commands.h"
-#include "cli/kafka/coordinator.h"
+#include "cli/kafka/offset_commits.h"
 #include "cli/output.h"
 #include "kafka/coordinator/deleted_offsets.h"
 #include "kafka/protocol/consumer_assignment.h"
@@ -38,8 +38,8 @@ Result<std::map<std::string, PartitionOffsets>> fetch_commits(KafkaClient& clien
   return commits;
 }
 
-// Lists every partition of each topic that the group is assigned or has committed in. The lag of a
-// partition without a commit is its count of retained records.
+// Lists every partition of each topic that the group is assigned or has committed in. Its lag is
+// the count of retained records after the commit, if there is one.
 Result<Json> fetch_lags(KafkaClient& client, const protocol::DescribedGroup& group) {
   auto commits = TRY(fetch_commits(client, group.group_id));
   for (const std::string& topic : list_assigned_topics(group)) commits.try_emplace(topic);
@@ -52,11 +52,12 @@ Result<Json> fetch_lags(KafkaClient& client, const protocol::DescribedGroup& gro
     for (const auto& [partition, start_offset] : *start_offsets) {
       const bool is_committed = offsets.contains(partition);
       const std::int64_t offset = is_committed ? offsets.at(partition) : start_offset;
+      const std::int64_t lag = end_offsets.at(partition) - std::max(offset, start_offset);
       lags.push_back({{"topic", topic},
                       {"partition", partition},
                       {"offset", is_committed ? Json(offset) : Json()},
                       {"end_offset", end_offsets.at(partition)},
-                      {"lag", std::max<std::int64_t>(end_offsets.at(partition) - offset, 0)}});
+                      {"lag", std::max<std::int64_t>(lag, 0)}});
     }
   }
   return lags;
@@ -235,8 +236,9 @@ Result<> run_reset(const Arguments& arguments) {
     request.topics[0].partitions.push_back({.index = partition, .offset = offset});
   }
   const Json previous_offsets = TRY(fetch_lags(client, description));
-  TRY(call_coordinator(client, group, request,
-                       find_partition_error<protocol::OffsetCommitResponse>));
+  TRY(add_leader_epochs(client, request.topics[0]));
+  TRY(commit_in_parts(client, std::move(request),
+                      find_partition_error<protocol::OffsetCommitResponse>));
   return print_group(client, arguments, previous_offsets);
 }
 

@@ -44,9 +44,9 @@ Buffer build_renumbered_batch(std::span<const partition::Record> source_records,
 }  // namespace
 
 PackedRecords pack_records(const SourceChunk& chunk, std::size_t first_index, Offset base_offset,
-                           std::size_t max_size, const MirrorOptions& options) {
-  const auto build_batch =
-      options.should_renumber ? build_renumbered_batch : partition::build_batch;
+                           std::size_t max_size, partition::Compression compression,
+                           bool should_renumber) {
+  const auto build_batch = should_renumber ? build_renumbered_batch : partition::build_batch;
   BufferBuilder output;
   std::size_t total_size = 0;
   std::size_t largest_size = 0;
@@ -55,20 +55,18 @@ PackedRecords pack_records(const SourceChunk& chunk, std::size_t first_index, Of
     std::size_t size = storage::kBatchHeaderSize;
     std::size_t end = start;
     for (; end < chunk.records.size() && can_share_batch(chunk, start, end); ++end) {
-      const std::size_t next_size =
-          size + estimate_size(chunk.records[end], options.should_renumber);
+      const std::size_t next_size = size + estimate_size(chunk.records[end], should_renumber);
       if (end > start && next_size > std::min(kMaxBatchSize, max_size)) break;
       size = next_size;
     }
     total_size += size;
-    if (options.compression != partition::Compression::kNone)
-      largest_size = std::max(largest_size, size);
+    if (compression != partition::Compression::kNone) largest_size = std::max(largest_size, size);
     // The target divides its limit on decompression evenly among the batches.
     const bool is_full =
         total_size > max_size || largest_size * batch_count > partition::kMaxDecompressedSize;
     if (is_full && batch_count > 1) break;
     const Buffer batch = build_batch(std::span(chunk.records).subspan(start, end - start),
-                                     {.compression = options.compression});
+                                     {.compression = compression});
     partition::append_mirrored_batch(output, batch, base_offset, chunk.has_append_time[start]);
     base_offset += static_cast<std::int64_t>(end - start);
     start = end;

@@ -12,6 +12,7 @@ struct PackedRecords {
 // Packs records of chunk, from first_index on, into mirrored batches that start at base_offset.
 // It takes one record, and more while their uncompressed size stays within max_size.
 PackedRecords pack_records(const SourceChunk& chunk, std::size_t first_index, Offset base_offset,
-                           std::size_t max_size, const MirrorOptions& options);
+                           std::size_t max_size, partition::Compression compression,
+                           bool should_renumber);
 
 }  // namespace vrlog::cli

@@ -2,8 +2,10 @@
 
 #include "cli/admin_client.h"
 #include "cli/mirror/source_client.h"
+#include "cli/mirror/source_groups.h"
 #include "cli/mirror/status.h"
 #include "cli/mirror/target_cluster.h"
+#include "cli/mirror/topic_codecs.h"
 
 namespace vrlog::cli {
 
@@ -14,10 +16,11 @@ using RetentionKeysByTopic = std::map<std::string, std::set<std::string>>;
 // By topic and retention key, the reason why a lower limit of the source is not copied.
 using ProtectedLimits = std::map<std::string, Properties>;
 
-// What the parts of a mirror share. Only the main thread uses source, target and admin.
+// What the parts of a mirror share. Only the main thread uses the clients.
 struct MirrorContext {
   MirrorOptions options;
   std::unique_ptr<SourceClient> source;
+  std::unique_ptr<SourceGroups> source_groups;
   TargetCluster target;
   AdminClient admin;
   MirrorStatus status{options.should_follow ? std::optional(options.sync_interval) : std::nullopt};
@@ -25,6 +28,8 @@ struct MirrorContext {
   std::map<std::string, std::optional<std::uint64_t>> promotion_counts;
   // The IDs of the target's topics, as of the last listing.
   std::map<std::string, std::uint64_t> target_topic_ids;
+  // By topic, as of the last listing.
+  std::map<std::string, CodecRequirement> codec_requirements;
   // The limits that are no lower in the source than the target enforces, as of the last listing.
   RetentionKeysByTopic keys_within_source_retention;
 };

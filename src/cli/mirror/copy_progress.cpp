@@ -67,6 +67,7 @@ GroupCommits encode_progress(const ProgressMap& progress) {
       }
     });
     if (entry.anchor) json["anchor"] = {entry.anchor->source_offset, entry.anchor->checksum.value};
+    node::store_mirror_lag(entry.lag, json);
     commits[id] = make_commit(json);
   }
   return commits;

@@ -4,13 +4,14 @@
 
 #include "cli/mirror/partition_id.h"
 #include "cli/mirror/record_identity.h"
+#include "node/mirror_lag.h"
 
 // What a mirror stores in the target. It is the metadata of commits in groups of its own, so it is
 // replicated, and it ends with its topic.
 namespace vrlog::cli {
 
 // Holds the CopyProgress of each partition. It is also the prefix of the mirror's other groups.
-inline constexpr const char* kPositionGroup = "vrlog-mirror";
+inline constexpr const char* kPositionGroup = node::kMirrorProgressGroup;
 
 // How far a partition was a verified copy of its source.
 struct CopyProgress {
@@ -34,6 +35,8 @@ struct CopyProgress {
   std::optional<std::set<std::string>> followed_retention_keys;
   // The last record that was compared. It stands for that record once the target has deleted it.
   std::optional<RecordIdentity> anchor;
+  // Only the target reads it.
+  node::MirrorLag lag;
 
   bool is_renumbered(std::int64_t offset) const {
     return offset >= first_renumbered_offset.value_or(INT64_MAX);

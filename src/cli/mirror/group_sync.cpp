@@ -3,18 +3,11 @@
 namespace vrlog::cli {
 
 Result<SourceCommits> GroupSynchronizer::fetch_source_commits(const TopicSizes& topics) {
-  constexpr std::size_t kMaxConcurrentRequestCount = 64;
-  SourceCommits commits;
-  if (!context_.options.should_copy_groups) return commits;
+  if (!context_.options.should_copy_groups) return SourceCommits();
   omission_count_ = 0;
   TRY(find_lost_commits());
-  const std::vector<std::string> groups = TRY(list_groups());
-  for (std::span rest(groups); !rest.empty();) {
-    const std::size_t count = std::min(rest.size(), kMaxConcurrentRequestCount);
-    commits.merge(TRY(context_.source->fetch_commits(rest.first(count), list_partitions(topics))));
-    rest = rest.subspan(count);
-  }
-  return commits;
+  const std::vector<PartitionId> ids = list_partitions(topics);
+  return context_.source_groups->fetch_commits(TRY(list_groups(ids)), ids);
 }
 
 Result<> GroupSynchronizer::sync_groups(const TopicSizes& topics, const SourceCommits& commits,
@@ -59,18 +52,31 @@ void GroupSynchronizer::report_omission(const std::string& reason) {
   context_.status.print_notice(reason);
 }
 
-Result<std::vector<std::string>> GroupSynchronizer::list_groups() {
-  Result<std::vector<std::string>> groups = context_.options.groups;
-  if (groups->empty()) groups = context_.source->list_groups();
-  if (groups) {
-    source_mirror_groups_.clear();
-    std::ranges::copy_if(*groups, std::inserter(source_mirror_groups_, source_mirror_groups_.end()),
-                         is_mirror_group);
-    std::erase_if(*groups, is_mirror_group);
+Result<std::vector<std::string>> GroupSynchronizer::list_groups(
+    const std::vector<PartitionId>& ids) {
+  const std::vector<std::string>& selected = context_.options.groups;
+  Result<GroupListing> result = GroupListing{.groups = {selected.begin(), selected.end()}};
+  if (selected.empty()) result = context_.source_groups->list_groups(ids);
+  if (!result && result.error().code == ErrorCode::kUnsupportedVersion) {
+    result = GroupListing{
+        .omissions = {"the source lacks ListGroups, so only a group named by --group is copied"}};
   }
-  if (groups || groups.error().code != ErrorCode::kUnsupportedVersion) return groups;
-  report_omission("the source lacks ListGroups, so only a group named by --group is copied");
-  return std::vector<std::string>();
+  const GroupListing listing = TRY(std::move(result));
+  for (const std::string& omission : listing.omissions) report_omission(omission);
+  if (!listing.incompleteness_reason.empty() && !context_.options.accepts_hidden_groups) {
+    report_omission(listing.incompleteness_reason +
+                    ", so groups may be missing; --listed-groups accepts that");
+  }
+  source_mirror_groups_.clear();
+  std::vector<std::string> groups;
+  for (const std::string& group : listing.groups) {
+    if (is_mirror_group(group)) {
+      source_mirror_groups_.insert(group);
+    } else {
+      groups.push_back(group);
+    }
+  }
+  return groups;
 }
 
 Result<> GroupSynchronizer::sync_group(const std::string& group,
@@ -80,7 +86,7 @@ Result<> GroupSynchronizer::sync_group(const std::string& group,
   std::map<PartitionId, CopiedCommit>& copied = copied_commits_[group];
   std::map<PartitionId, CopiedCommit> changes;
   for (const auto& [id, commit] : source_commits) {
-    if (commit.metadata.ends_with('\0')) {
+    if (commit.is_truncated) {
       report_omission(
           fmt::format("the commit of group {:?} for {} is not copied, because librdkafka cannot "
                       "read metadata that contains U+0000",
@@ -132,7 +138,7 @@ Result<GroupCommits> GroupSynchronizer::select_commits(
   // Another mirror may have copied later records and commits since changes were read.
   GroupCommits latest;
   if (!lowered_ids.empty())
-    latest = TRY(context_.source->fetch_commits({&group, 1}, lowered_ids)).at(group);
+    latest = TRY(context_.source_groups->fetch_commits({&group, 1}, lowered_ids)).at(group);
   GroupCommits commits;
   GroupCommits copied_offsets;
   for (auto& [id, change] : changes) {
@@ -276,7 +282,7 @@ Result<std::vector<PartitionId>> GroupSynchronizer::select_deletions(
 
 Result<std::optional<GroupCommits>> GroupSynchronizer::fetch_source_group(
     const std::string& group, const std::vector<PartitionId>& ids) {
-  Result<SourceCommits> commits = context_.source->fetch_commits({&group, 1}, ids);
+  Result<SourceCommits> commits = context_.source_groups->fetch_commits({&group, 1}, ids);
   if (!commits && commits.error().code != ErrorCode::kUnavailable) return std::nullopt;
   return TRY(std::move(commits)).at(group);
 }

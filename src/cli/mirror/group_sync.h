@@ -5,8 +5,6 @@
 
 namespace vrlog::cli {
 
-using SourceCommits = std::map<std::string, GroupCommits>;
-
 // Copies the offsets that consumer groups have committed, and their deletions.
 class GroupSynchronizer {
  public:
@@ -33,7 +31,7 @@ class GroupSynchronizer {
 
   // It precedes the check for a promotion, so that no change after a promotion counts as a loss.
   Result<> find_lost_commits();
-  Result<std::vector<std::string>> list_groups();
+  Result<std::vector<std::string>> list_groups(const std::vector<PartitionId>& ids);
   Result<> sync_group(const std::string& group, const GroupCommits& source_commits);
   // Returns the target's offset of the first record at or after source_offset, or else its end.
   Result<std::int64_t> translate_offset(const PartitionId& id, std::int64_t source_offset);

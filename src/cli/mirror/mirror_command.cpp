@@ -4,13 +4,13 @@
 #include "cli/commands.h"
 #include "cli/mirror/copier_pool.h"
 #include "cli/mirror/group_sync.h"
+#include "cli/mirror/source_properties.h"
 #include "cli/mirror/topic_prober.h"
 #include "cli/mirror/topic_sync.h"
 
 namespace vrlog::cli {
 namespace {
 
-constexpr const char* kBootstrapKey = "bootstrap.servers";
 // The retries for one topic block the others, and only a failed session suspends that topic. The
 // next session continues the retries.
 constexpr Duration kMaxSharedRetryDuration = 3s;
@@ -87,7 +87,7 @@ class Mirror {
   // New clients can then reach the source while the brokers of --from are down.
   void add_known_brokers() {
     if (!context_.source || context_.source->get_brokers().empty()) return;
-    std::string& addresses = context_.options.source_properties.at(kBootstrapKey);
+    std::string& addresses = context_.options.source_properties.at(kBootstrapProperty);
     addresses = configured_addresses_;
     for (const auto& [id, address] : context_.source->get_brokers())
       addresses += fmt::format(",{}", address);
@@ -97,20 +97,7 @@ class Mirror {
     Properties properties = context_.options.source_properties;
     // This client reads no record. Its end offsets include the records behind an open transaction.
     properties["isolation.level"] = "read_uncommitted";
-    // Without a group.id, librdkafka dereferences a null pointer after a coordinator error of
-    // OffsetFetch. It only finds this group's coordinator, and a denial affects no other request.
-    properties["group.id"] = kPositionGroup;
     context_.source = TRY(SourceClient::create_client(std::move(properties)));
-    return {};
-  }
-
-  // librdkafka never forgets a broker, and its ListGroups waits for each one that it knows. The old
-  // client stays if the new one reaches no broker.
-  Result<> renew_source_client(const std::string& topic) {
-    add_known_brokers();
-    std::unique_ptr<SourceClient> old_client = std::move(context_.source);
-    TRY(create_source_client());
-    if (!context_.source->fetch_partition_count(topic)) context_.source = std::move(old_client);
     return {};
   }
 
@@ -120,11 +107,16 @@ class Mirror {
     const TopicSizes topics = TRY(topics_.prepare_topics());
     is_finished_ = topics.empty();
     if (is_finished_) return {};
+    add_known_brokers();
+    if (!context_.source_groups)
+      context_.source_groups = TRY(create_source_groups(context_.options.source_properties));
+    codec_requirements_ = context_.codec_requirements;
     promotion_counts_ = context_.promotion_counts;
     target_topic_ids_ = context_.target_topic_ids;
     ProgressTracker tracker(context_);
-    const CopyPositions positions = TRY(tracker.find_copy_positions(topics));
+    CopyPositions positions = TRY(tracker.find_copy_positions(topics));
     if (TRY(topics_.sync_topics(tracker.list_protected_limits())) != topics) return {};
+    TRY(choose_codecs(topics, positions));
     CopierPool copiers;
     TRY(copiers.start_copiers(context_, unconnected_target_, positions));
     // A following mirror reports no lag until it has also copied the commits.
@@ -133,6 +125,16 @@ class Mirror {
     for (bool is_complete = false; !is_complete;)
       is_complete = TRY(copiers.wait_for_completion(1h));
     is_finished_ = TRY(sync_metadata(tracker, topics));
+    return {};
+  }
+
+  Result<> choose_codecs(const TopicSizes& topics, CopyPositions& positions) {
+    for (const auto& [topic, partition_count] : topics) {
+      CodecRequirement codec = codec_requirements_.at(topic);
+      if (!codec) codec = TRY(choose_small_codec(*context_.source, topic, partition_count));
+      for (const PartitionId& id : list_partitions({{topic, partition_count}}))
+        positions.at(id).compression = *codec;
+    }
     return {};
   }
 
@@ -153,11 +155,8 @@ class Mirror {
       context_.status.set_problem(is_unchanged
                                       ? describe_omitted_topics()
                                       : TRY(describe_transient_error(is_unchanged.error())));
-      if (!is_unchanged) {
-        TRY(renew_source_client(topics.begin()->first));
-        if (suspend_session_topics(topics))
-          watcher.emplace(create_prober(), topics_.get_suspended_names());
-      }
+      if (!is_unchanged && suspend_session_topics(topics))
+        watcher.emplace(create_prober(), topics_.get_suspended_names());
       TRY(copiers.wait_for_completion(context_.options.sync_interval));
     }
     return {};
@@ -180,11 +179,12 @@ class Mirror {
   }
 
   // Reads the settings and commits, verifies the source, and only then applies them. Returns
-  // whether topics are still the partitions to copy, and none was promoted or replaced during the
-  // session.
+  // whether topics are still the partitions to copy, and none was promoted, replaced or given
+  // another codec during the session.
   Result<bool> sync_metadata(ProgressTracker& tracker, const TopicSizes& topics) {
     if (TRY(topics_.prepare_topics()) != topics || context_.promotion_counts != promotion_counts_ ||
-        context_.target_topic_ids != target_topic_ids_)
+        context_.target_topic_ids != target_topic_ids_ ||
+        context_.codec_requirements != codec_requirements_)
       return false;
     const Result<SourceCommits> commits = groups_.fetch_source_commits(topics);
     TRY(tracker.update_progress(topics));
@@ -196,7 +196,8 @@ class Mirror {
   }
 
   MirrorContext& context_;
-  const std::string configured_addresses_ = context_.options.source_properties.at(kBootstrapKey);
+  const std::string configured_addresses_ =
+      context_.options.source_properties.at(kBootstrapProperty);
   // Its copies share no connection.
   const TargetCluster unconnected_target_ = context_.target;
   TopicSynchronizer topics_{context_};
@@ -204,6 +205,7 @@ class Mirror {
   // As of the start of the session.
   decltype(MirrorContext::promotion_counts) promotion_counts_;
   decltype(MirrorContext::target_topic_ids) target_topic_ids_;
+  decltype(MirrorContext::codec_requirements) codec_requirements_;
   // The error of the last topic that was abandoned.
   Result<> topic_result_;
   bool has_followed_ = false;

@@ -1,76 +1,13 @@
 #include "cli/mirror/options.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/str_split.h>
-
-#include "cli/admin_client.h"
-#include "cli/files.h"
+#include "cli/admin_command.h"
 #include "cli/kafka/client.h"
-#include "cli/mirror/source_client.h"
-#include "cli/password.h"
+#include "cli/mirror/source_properties.h"
+#include "cli/mirror/topic_codecs.h"
 #include "control/topic_settings.h"
 
 namespace vrlog::cli {
 namespace {
-
-Result<> parse_property(const std::string& line, Properties& properties) {
-  if (line.empty() || line.starts_with('#')) return {};
-  const std::size_t separator = line.find('=');
-  if (separator == std::string::npos)
-    return make_error(ErrorCode::kInvalidArgument, "expected KEY=VALUE");
-  std::string name = line.substr(0, separator);
-  std::string value = line.substr(separator + 1);
-  absl::StripAsciiWhitespace(&name);
-  absl::StripAsciiWhitespace(&value);
-  TRY(validate_source_property(name, value));
-  if (properties.emplace(name, value).second) return {};
-  return make_error(ErrorCode::kInvalidArgument, "property {:?} is set twice", name);
-}
-
-Result<Properties> read_properties(const std::string& path) {
-  const std::string text = TRY(read_text_file(path));
-  Properties properties;
-  for (std::size_t line_number = 1; const auto line : absl::StrSplit(text, '\n')) {
-    const Result<> result =
-        parse_property(std::string(absl::StripAsciiWhitespace(line)), properties);
-    if (!result)
-      return make_error(result.error().code, "{}:{}: {}", path, line_number,
-                        result.error().message);
-    ++line_number;
-  }
-  return properties;
-}
-
-Result<Properties> parse_source_properties(const Arguments& arguments) {
-  Properties properties;
-  if (arguments.has_value("--from-config"))
-    properties = TRY(read_properties(arguments.get_text("--from-config")));
-  properties["bootstrap.servers"] = arguments.get_text("--from");
-  const bool uses_tls = arguments.has_value("--from-tls-ca-file");
-  if (uses_tls) properties["ssl.ca.location"] = arguments.get_text("--from-tls-ca-file");
-  if (arguments.has_value("--from-user") != arguments.has_value("--from-password-file")) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "--from-user and --from-password-file require each other");
-  }
-  if (arguments.has_value("--from-user")) {
-    properties["sasl.username"] = arguments.get_text("--from-user");
-    properties["sasl.password"] =
-        TRY(read_password_file(arguments.get_text("--from-password-file")));
-    // librdkafka also accepts the name sasl.mechanisms, which is applied later.
-    properties.emplace("sasl.mechanism", "SCRAM-SHA-512");
-    properties.emplace("security.protocol", uses_tls ? "sasl_ssl" : "sasl_plaintext");
-  }
-  if (uses_tls) properties.emplace("security.protocol", "ssl");
-  return properties;
-}
-
-Result<partition::Compression> parse_compression(const std::string& text) {
-  constexpr std::array kNames{"none", "gzip", "snappy", "lz4", "zstd"};
-  const auto* const name = std::ranges::find(kNames, text);
-  if (name != kNames.end()) return static_cast<partition::Compression>(name - kNames.begin());
-  return make_error(ErrorCode::kInvalidArgument, "--compression={:?} is not one of {}", text,
-                    fmt::to_string(fmt::join(kNames, ", ")));
-}
 
 Option make_path_option(std::string name, std::string description) {
   return {.name = std::move(name), .description = std::move(description), .placeholder = "PATH"};
@@ -92,14 +29,18 @@ std::vector<Option> make_mirror_options() {
        "Accept a source with gaps: assign new offsets, and translate committed offsets.",
        ValueType::kFlag},
       make_list("--group", "Copy the committed offsets of this group. Default: all groups."),
+      {"--listed-groups",
+       "Copy the groups that the source lists, although it may hide others from its user.",
+       ValueType::kFlag},
       {"--skip-groups", "Copy no committed offsets.", ValueType::kFlag},
       {"--skip-settings", "Do not read the source's topic settings.", ValueType::kFlag},
       make_list("--config", "A topic setting that replaces the source's.", ValueType::kKeyValue),
       {"--replicas", "The replicas of each partition of a new topic.", ValueType::kPositive},
       {.name = "--compression",
-       .description = "The codec of the copied batches: none, gzip, snappy, lz4 or zstd.",
-       .placeholder = "CODEC",
-       .default_value = "none"},
+       .description = "The codec of the copied batches: none, gzip, snappy, lz4 or zstd. Default: "
+                      "the topic's compression.type; if the producers choose, gzip or zstd under "
+                      "retention.bytes, and otherwise none.",
+       .placeholder = "CODEC"},
       {.name = "--threads",
        .description = "The number of threads that share the partitions.",
        .type = ValueType::kPositive,
@@ -129,15 +70,21 @@ Result<MirrorOptions> parse_mirror_options(const Arguments& arguments) {
                         .timeout = arguments.get_duration("--timeout")};
   if (!options.groups.empty() && !options.should_copy_groups)
     return make_error(ErrorCode::kInvalidArgument, "--group contradicts --skip-groups");
+  options.accepts_hidden_groups = arguments.is_enabled("--listed-groups");
+  if (options.accepts_hidden_groups && (!options.groups.empty() || !options.should_copy_groups))
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--listed-groups contradicts --group and --skip-groups");
   options.thread_count = arguments.get_integer("--threads");
   options.source_properties = TRY(parse_source_properties(arguments));
-  options.compression = TRY(parse_compression(arguments.get_text("--compression")));
+  if (arguments.has_value("--compression"))
+    options.compression = TRY(parse_compression(arguments.get_text("--compression")));
   if (arguments.has_value("--replicas"))
     options.replica_count = arguments.get_integer("--replicas");
   for (const std::string& topic : arguments.get_texts("--topic")) {
     TRY(control::validate_topic_name(topic));
     options.topics.insert(topic);
   }
+  TRY(check_repeated_keys(arguments, "--config"));
   for (const auto& [name, value] : arguments.get_key_values("--config"))
     options.setting_overrides[name] = TRY(control::normalize_setting(name, value));
   return options;

@@ -19,12 +19,13 @@ struct MirrorOptions {
   // Normalized topic settings that replace those of the source.
   Properties setting_overrides;
   std::optional<std::int64_t> replica_count;
-  partition::Compression compression{};
+  std::optional<partition::Compression> compression;
   std::size_t thread_count = 1;
   bool should_follow = false;
   bool should_renumber = false;
   bool should_copy_settings = true;
   bool should_copy_groups = true;
+  bool accepts_hidden_groups = false;
   Duration sync_interval{};
   Duration timeout{};
 };

@@ -40,6 +40,8 @@ inline bool contains_topic(const std::set<PartitionId>& ids, const std::string& 
 struct Commit {
   std::int64_t offset = 0;
   std::string metadata;
+  // The client could not read all of the metadata.
+  bool is_truncated = false;
 
   bool operator==(const Commit&) const = default;
 };

@@ -3,6 +3,7 @@
 #include <librdkafka/rdkafka.h>
 
 #include <memory>
+#include <span>
 
 #include "base/result.h"
 
@@ -22,7 +23,8 @@ namespace vrlog::cli {
   FUNCTION(ListConsumerGroupOffsets_result_groups) FUNCTION(ListConsumerGroups) \
   FUNCTION(ListConsumerGroups_result_errors) FUNCTION(ListConsumerGroups_result_valid) \
   FUNCTION(clusterid) FUNCTION(conf_destroy) FUNCTION(conf_new) FUNCTION(conf_set) \
-  FUNCTION(conf_set_error_cb) FUNCTION(conf_set_opaque) FUNCTION(consume_callback_queue) \
+  FUNCTION(conf_set_error_cb) FUNCTION(conf_set_opaque) FUNCTION(conf_set_throttle_cb) \
+  FUNCTION(consume_callback_queue) \
   FUNCTION(consume_start_queue) FUNCTION(consume_stop) FUNCTION(destroy) FUNCTION(err2str) \
   FUNCTION(error_code) FUNCTION(event_destroy) FUNCTION(event_error) \
   FUNCTION(get_watermark_offsets) FUNCTION(group_result_error) FUNCTION(group_result_name) \
@@ -51,6 +53,13 @@ using RdkafkaPointer = std::unique_ptr<Object, void (*)(Object*)>;
 template <typename Object>
 RdkafkaPointer<Object> own_object(Object* object, void (*destroy_object)(Object*)) {
   return {object, destroy_object};
+}
+
+// Returns the array that get_array(object, &count) reports.
+auto get_elements(auto get_array, const auto* object) {
+  std::size_t count = 0;
+  auto* const elements = get_array(object, &count);
+  return std::span(elements, count);
 }
 
 }  // namespace vrlog::cli

@@ -35,10 +35,10 @@ std::map<PartitionId, RecordIdentity> AnchorTable::select_anchors(
 
 Result<> RecordCopier::start_reading() {
   verifier_ = TRY(SourceVerifier::create_verifier(options_));
-  reader_ = TRY(SourceReader::create_reader(options_.source_properties));
+  reader_ = TRY(SourceReader::create_reader(options_.source_properties, options_.timeout));
   for (const auto& [id, position] : positions_) {
     if (position.anchor) anchors_.set_anchor(id, *position.anchor);
-    TRY(reader_->start_partition(id, position.source_offset));
+    TRY(reader_->start_partition(id, position.source_offset, position.initial_source_end));
     status_.record_copy(id, position.source_offset, 0);
     status_.record_source_end(id, position.initial_source_end);
   }
@@ -46,6 +46,7 @@ Result<> RecordCopier::start_reading() {
 }
 
 Result<> RecordCopier::copy_records(const std::stop_token& stop) {
+  verifier_.set_stop_token(stop);
   const auto read_chunks = [this] { return reader_->read_chunks(100ms); };
   std::future<Result<SourceChunks>> next_chunks;
   MonotonicTime progress_time = std::chrono::steady_clock::now();
@@ -61,7 +62,7 @@ Result<> RecordCopier::copy_records(const std::stop_token& stop) {
     }
     if (reader_->has_backlog()) next_chunks = std::async(std::launch::async, read_chunks);
     for (const auto& [id, chunk] : chunks) {
-      status_.record_source_end(id, reader_->get_high_watermark(id));
+      status_.record_source_end(id, chunk.high_watermark);
       if (!options_.should_renumber) TRY(check_no_gap(id, chunk));
     }
     TRY(verify_chunks(chunks));
@@ -132,9 +133,9 @@ void RecordCopier::pipeline_records(const PartitionId& id, const SourceChunk& ch
   std::queue<std::int64_t> record_counts;
   const auto pack_next = [&] {
     if (next == chunk.records.end()) return Buffer();
-    const PackedRecords packed =
-        pack_records(chunk, next - chunk.records.begin(), next->offset,
-                     std::min(max_append_size_, kPipelinedAppendSize), options_);
+    const PackedRecords packed = pack_records(chunk, next - chunk.records.begin(), next->offset,
+                                              std::min(max_append_size_, kPipelinedAppendSize),
+                                              position.compression, /*should_renumber=*/false);
     next += record_counts.emplace(packed.record_count);
     return packed.batches;
   };
@@ -164,8 +165,9 @@ Result<> RecordCopier::append_next_records(SourceChunks& chunks) {
       entry = chunks.erase(entry);
       continue;
     }
-    PackedRecords packed = pack_records(chunk, first - chunk.records.begin(),
-                                        Offset{position.target_end}, max_append_size_, options_);
+    PackedRecords packed =
+        pack_records(chunk, first - chunk.records.begin(), Offset{position.target_end},
+                     max_append_size_, position.compression, options_.should_renumber);
     if (kRequestOverhead + id.topic.size() + packed.batches.size() > max_request_size_) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "{}: the record at offset={} exceeds the target's max_request_size={}",

@@ -71,6 +71,7 @@ Result<CopyPositions> ProgressTracker::find_copy_positions(const TopicSizes& top
     progress.promotion_count = context_.promotion_counts.at(id.topic);
     if (context_.options.should_renumber && !progress.first_renumbered_offset)
       progress.first_renumbered_offset = progress.target_end;
+    progress.lag = measure_lag(id, progress.source_offset, source_ends_.at(id));
     target_ends[id] = progress.target_end;
     positions[id] = {progress.target_end, progress.source_offset, source_ends_.at(id),
                      identified_ids_.contains(id) ? progress.anchor : std::nullopt,
@@ -84,6 +85,7 @@ Result<CopyPositions> ProgressTracker::find_copy_positions(const TopicSizes& top
 
 Result<> ProgressTracker::update_progress(const TopicSizes& topics) {
   std::erase_if(progress_, [&](const auto& entry) { return !topics.contains(entry.first.topic); });
+  const OffsetMap previous_ends = source_ends_;
   TRY(fetch_ranges(topics));
   ProgressMap advanced = TRY(advance_progress(progress_));
   for (const auto& [id, progress] : advanced) {
@@ -98,6 +100,11 @@ Result<> ProgressTracker::update_progress(const TopicSizes& topics) {
   }
   TRY(identify_topics(topics, advanced));
   progress_ = std::move(advanced);
+  for (auto& [id, progress] : progress_) {
+    const std::int64_t position =
+        std::max(progress.source_offset, context_.status.get_position(id));
+    progress.lag = measure_lag(id, position, previous_ends.at(id));
+  }
   return store_progress();
 }
 
@@ -179,7 +186,8 @@ Result<ProgressMap> ProgressTracker::fetch_source_progress() {
   std::vector<PartitionId> ids;
   ids.reserve(target_ranges_.size());
   for (const auto& [id, range] : target_ranges_) ids.push_back(id);
-  auto commits = context_.source->fetch_commits(std::vector<std::string>{kPositionGroup}, ids);
+  auto commits =
+      context_.source_groups->fetch_commits(std::vector<std::string>{kPositionGroup}, ids);
   ProgressMap reversed;
   // A source that refuses the request proves nothing.
   if (!commits && commits.error().code != ErrorCode::kUnavailable) return reversed;
@@ -337,6 +345,18 @@ Result<> ProgressTracker::check_source_start(const PartitionId& id,
       "restored, or the topic was recreated. To copy the topic anew, run `vrlog topic "
       "delete {}` on the target",
       id.describe_partition(), source_starts_.at(id), progress.first_source_offset, id.topic);
+}
+
+node::MirrorLag ProgressTracker::measure_lag(const PartitionId& id, std::int64_t position,
+                                             std::int64_t previous_source_end) const {
+  node::MirrorLag lag{.record_count = std::max<std::int64_t>(source_ends_.at(id) - position, 0),
+                      .is_source_growing = source_ends_.at(id) != previous_source_end,
+                      .promotion_count = context_.promotion_counts.at(id.topic).value_or(0)};
+  if (context_.options.should_follow) {
+    lag.expiry_time = std::chrono::floor<std::chrono::milliseconds>(
+        std::chrono::system_clock::now() + context_.options.sync_interval + kMaxSyncDuration);
+  }
+  return lag;
 }
 
 Result<> ProgressTracker::store_progress() {

@@ -17,6 +17,7 @@ struct CopyPosition {
   std::optional<RecordIdentity> anchor;
   // Identifies the source once it has deleted the anchors.
   std::optional<std::string> source_topic_id;
+  partition::Compression compression{};
 };
 
 using CopyPositions = std::map<PartitionId, CopyPosition>;
@@ -58,6 +59,9 @@ class ProgressTracker {
   Result<> check_topic_id(const PartitionId& id, const Result<std::string>& topic_id,
                           CopyProgress& progress) const;
   Result<> check_source_start(const PartitionId& id, const CopyProgress& progress) const;
+  // The target has the records of the source below position.
+  node::MirrorLag measure_lag(const PartitionId& id, std::int64_t position,
+                              std::int64_t previous_source_end) const;
   Result<> store_progress();
 
   MirrorContext& context_;

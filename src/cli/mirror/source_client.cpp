@@ -1,11 +1,10 @@
 #include "cli/mirror/source_client.h"
 
 #include <array>
-#include <cstring>
 #include <thread>
 
 #include "base/check.h"
-#include "cli/mirror/topic_id.h"
+#include "cli/mirror/source_probes.h"
 #include "kafka/protocol/configs.h"
 
 namespace vrlog::cli {
@@ -49,23 +48,6 @@ ErrorCode classify_error(rd_kafka_resp_err_t error) {
   }
 }
 
-RdkafkaPointer<rd_kafka_topic_partition_list_t> create_partition_list(
-    const std::vector<PartitionId>& ids, std::int64_t offset) {
-  auto list = own_object(rdkafka::rd_kafka_topic_partition_list_new(0),
-                         rdkafka::rd_kafka_topic_partition_list_destroy);
-  for (const PartitionId& id : ids)
-    rdkafka::rd_kafka_topic_partition_list_add(list.get(), id.topic.c_str(), id.index)->offset =
-        offset;
-  return list;
-}
-
-// Returns the array that get_array(object, &count) reports.
-auto get_elements(auto get_array, const auto* object) {
-  std::size_t count = 0;
-  auto* const elements = get_array(object, &count);
-  return std::span(elements, count);
-}
-
 // Returns null unless entry is a shorter retention limit that a vrlog source still delays.
 const char* find_enforced_value(const rd_kafka_ConfigEntry_t* entry) {
   for (const auto* synonym : get_elements(rdkafka::rd_kafka_ConfigEntry_synonyms, entry)) {
@@ -78,6 +60,16 @@ const char* find_enforced_value(const rd_kafka_ConfigEntry_t* entry) {
 
 }  // namespace
 
+RdkafkaPointer<rd_kafka_topic_partition_list_t> create_partition_list(
+    const std::vector<PartitionId>& ids, std::int64_t offset) {
+  auto list = own_object(rdkafka::rd_kafka_topic_partition_list_new(0),
+                         rdkafka::rd_kafka_topic_partition_list_destroy);
+  for (const PartitionId& id : ids)
+    rdkafka::rd_kafka_topic_partition_list_add(list.get(), id.topic.c_str(), id.index)->offset =
+        offset;
+  return list;
+}
+
 Result<> validate_source_property(const std::string& name, const std::string& value) {
   const Properties fixed = get_fixed_properties();
   if (!fixed.contains(name) || fixed.at(name) == value)
@@ -87,8 +79,7 @@ Result<> validate_source_property(const std::string& name, const std::string& va
 
 Result<std::unique_ptr<SourceClient>> SourceClient::create_client(Properties properties) {
   properties.merge(get_fixed_properties());
-  properties.insert({{"client.id", "vrlog-mirror"},
-                     {"log_level", "0"},
+  properties.insert({{"log_level", "0"},
                      {"reconnect.backoff.max.ms", "500"},
                      {"socket.nagle.disable", "true"},
                      {"socket.timeout.ms", "15000"}});
@@ -101,6 +92,11 @@ Result<std::unique_ptr<SourceClient>> SourceClient::create_client(Properties pro
       config.get(), [](rd_kafka_t*, int error, const char* reason, void* opaque) {
         if (error != RD_KAFKA_RESP_ERR__ALL_BROKERS_DOWN)
           static_cast<SourceClient*>(opaque)->connection_error_ = reason;
+      });
+  rdkafka::rd_kafka_conf_set_throttle_cb(
+      config.get(), [](rd_kafka_t*, const char*, std::int32_t, int throttle_time_ms, void* opaque) {
+        MonotonicTime& end_time = static_cast<SourceClient*>(opaque)->throttle_end_time_;
+        end_time = std::max(end_time, std::chrono::steady_clock::now() + (throttle_time_ms * 1ms));
       });
   ErrorText text{};
   client->handle_ =
@@ -171,9 +167,12 @@ Result<std::int32_t> SourceClient::fetch_partition_count(const std::string& topi
       continue;
     TRY(check_error(metadata->topics->err, subject));
     leader_id_ = -1;
+    partition_leader_ids_.clear();
     for (const auto& partition :
-         std::span(metadata->topics->partitions, metadata->topics->partition_cnt))
+         std::span(metadata->topics->partitions, metadata->topics->partition_cnt)) {
       leader_id_ = std::max(leader_id_, partition.leader);
+      partition_leader_ids_[partition.id] = partition.leader;
+    }
     return metadata->topics->partition_cnt;
   }
   return make_error(ErrorCode::kNotFound, "topic {:?} does not exist in the source", topic);
@@ -188,6 +187,16 @@ Result<std::string> SourceClient::fetch_topic_id(const std::string& topic) {
   if (id) return id;
   return make_error(ErrorCode::kUnavailable, "source: the ID of topic {:?}: {}", topic,
                     id.error().message);
+}
+
+Result<partition::Compression> SourceClient::fetch_batch_codec(const PartitionId& id,
+                                                               std::int64_t offset) {
+  TRY(fetch_partition_count(id.topic));
+  const auto leader_id = partition_leader_ids_.find(id.index);
+  if (leader_id == partition_leader_ids_.end() || !brokers_.contains(leader_id->second))
+    return make_error(ErrorCode::kUnavailable, "source: {} has no leader", id.describe_partition());
+  return request_batch_codec(brokers_.at(leader_id->second), properties_, id, offset,
+                             kSourceTimeoutMs * 1ms);
 }
 
 std::string SourceClient::get_cluster_id() const {
@@ -231,82 +240,22 @@ Result<std::map<std::string, SourceSetting>> SourceClient::fetch_settings(
     TRY(check_error(rdkafka::rd_kafka_ConfigResource_error(resource), subject));
     for (const auto* entry : get_elements(rdkafka::rd_kafka_ConfigResource_configs, resource)) {
       const char* const value = rdkafka::rd_kafka_ConfigEntry_value(entry);
+      const std::string name = rdkafka::rd_kafka_ConfigEntry_name(entry);
+      // An empty list can arrive as null.
+      if (value == nullptr && name == "cleanup.policy") settings[name] = {};
       if (value == nullptr) continue;
       // DescribeConfigs version 0 names an origin only for defaults.
       const auto origin = rdkafka::rd_kafka_ConfigEntry_source(entry);
       const char* const enforced_value = find_enforced_value(entry);
-      settings[rdkafka::rd_kafka_ConfigEntry_name(entry)] = {
-          .value = enforced_value != nullptr ? enforced_value : value,
-          .is_explicit = origin == RD_KAFKA_CONFIG_SOURCE_DYNAMIC_TOPIC_CONFIG ||
-                         origin == RD_KAFKA_CONFIG_SOURCE_UNKNOWN_CONFIG,
-          .delayed_value =
-              enforced_value != nullptr ? std::optional<std::string>(value) : std::nullopt};
+      settings[name] = {.value = enforced_value != nullptr ? enforced_value : value,
+                        .is_explicit = origin == RD_KAFKA_CONFIG_SOURCE_DYNAMIC_TOPIC_CONFIG ||
+                                       origin == RD_KAFKA_CONFIG_SOURCE_UNKNOWN_CONFIG,
+                        .delayed_value = enforced_value != nullptr
+                                             ? std::optional<std::string>(value)
+                                             : std::nullopt};
     }
   }
   return settings;
-}
-
-Result<std::vector<std::string>> SourceClient::list_groups() {
-  const auto queue = create_queue();
-  rdkafka::rd_kafka_ListConsumerGroups(get_handle(), create_admin_options().get(), queue.get());
-  const auto event = TRY(wait_for_result(queue.get(), "ListGroups"));
-  for (const auto* error :
-       get_elements(rdkafka::rd_kafka_ListConsumerGroups_result_errors, event.get()))
-    TRY(check_error(rdkafka::rd_kafka_error_code(error), "ListGroups"));
-  std::set<std::string> groups;
-  for (const auto* group :
-       get_elements(rdkafka::rd_kafka_ListConsumerGroups_result_valid, event.get()))
-    groups.emplace(rdkafka::rd_kafka_ConsumerGroupListing_group_id(group));
-  // That listing omits the groups of other protocol types. This one omits unreachable brokers.
-  const rd_kafka_group_list* list = nullptr;
-  const rd_kafka_resp_err_t error =
-      rdkafka::rd_kafka_list_groups(get_handle(), nullptr, &list, kSourceTimeoutMs);
-  const auto owner = own_object(list, rdkafka::rd_kafka_group_list_destroy);
-  TRY(check_error(error, "DescribeGroups"));
-  for (const rd_kafka_group_info& group : std::span(list->groups, list->group_cnt))
-    groups.emplace(group.group);
-  return std::vector(groups.begin(), groups.end());
-}
-
-Result<std::map<std::string, GroupCommits>> SourceClient::fetch_commits(
-    std::span<const std::string> groups, const std::vector<PartitionId>& ids) {
-  const auto queue = create_queue();
-  const auto partitions = create_partition_list(ids, RD_KAFKA_OFFSET_INVALID);
-  for (const std::string& group : groups) {
-    auto* request = rdkafka::rd_kafka_ListConsumerGroupOffsets_new(group.c_str(), partitions.get());
-    rdkafka::rd_kafka_ListConsumerGroupOffsets(get_handle(), &request, 1,
-                                               create_admin_options().get(), queue.get());
-    rdkafka::rd_kafka_ListConsumerGroupOffsets_destroy(request);
-  }
-  // No request may be in flight when the handle is destroyed.
-  std::vector<Result<RdkafkaPointer<rd_kafka_event_t>>> events;
-  while (events.size() < groups.size())
-    events.push_back(wait_for_result(queue.get(), "OffsetFetch"));
-  std::map<std::string, GroupCommits> commits;
-  for (const auto& event : events) {
-    if (!event) return tl::unexpected(event.error());
-    const auto* result =
-        get_elements(rdkafka::rd_kafka_ListConsumerGroupOffsets_result_groups, event->get())
-            .front();
-    const std::string group = rdkafka::rd_kafka_group_result_name(result);
-    const std::string subject = fmt::format("group {:?}", group);
-    TRY(check_error(rdkafka::rd_kafka_error_code(rdkafka::rd_kafka_group_result_error(result)),
-                    subject));
-    const auto* list = rdkafka::rd_kafka_group_result_partitions(result);
-    commits.try_emplace(group);
-    if (list == nullptr) continue;
-    for (const rd_kafka_topic_partition_t& element : std::span(list->elems, list->cnt)) {
-      TRY(check_error(element.err, subject));
-      if (element.offset < 0) continue;
-      // librdkafka reports the full size, but keeps no byte after a null character.
-      const char* const text =
-          element.metadata_size == 0 ? "" : static_cast<const char*>(element.metadata);
-      const std::string_view metadata(
-          text, std::min(strnlen(text, element.metadata_size) + 1, element.metadata_size));
-      commits[group][{element.topic, element.partition}] = {element.offset, std::string(metadata)};
-    }
-  }
-  return commits;
 }
 
 }  // namespace vrlog::cli

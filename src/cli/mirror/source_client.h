@@ -12,6 +12,9 @@ inline constexpr int kSourceTimeoutMs = 5000;
 // Refuses a property that librdkafka does not accept, or that the mirror depends on.
 Result<> validate_source_property(const std::string& name, const std::string& value);
 
+RdkafkaPointer<rd_kafka_topic_partition_list_t> create_partition_list(
+    const std::vector<PartitionId>& ids, std::int64_t offset);
+
 struct SourceSetting {
   std::string value;
   // Set on the topic, as opposed to a default of the broker.
@@ -30,6 +33,7 @@ class SourceClient {
   Result<std::int32_t> fetch_partition_count(const std::string& topic);
   // Asks a leader of the topic, as request_topic_id describes.
   Result<std::string> fetch_topic_id(const std::string& topic);
+  Result<partition::Compression> fetch_batch_codec(const PartitionId& id, std::int64_t offset);
   // Returns the brokers of the last fetch_partition_count that got a response, by ID.
   const std::map<std::int32_t, io::Address>& get_brokers() const { return brokers_; }
   // Returns an empty string if the source has sent none.
@@ -37,28 +41,28 @@ class SourceClient {
   // position is RD_KAFKA_OFFSET_BEGINNING or RD_KAFKA_OFFSET_END.
   Result<OffsetMap> list_offsets(const std::vector<PartitionId>& ids, std::int64_t position);
   Result<std::map<std::string, SourceSetting>> fetch_settings(const std::string& topic);
-  Result<std::vector<std::string>> list_groups();
-  // Metadata that contains a null character ends with it.
-  Result<std::map<std::string, GroupCommits>> fetch_commits(std::span<const std::string> groups,
-                                                            const std::vector<PartitionId>& ids);
+  // Returns when the last quota delay that the source has announced ends.
+  MonotonicTime get_throttle_end_time() const { return throttle_end_time_; }
 
   rd_kafka_t* get_handle() const { return handle_.get(); }
   rd_kafka_topic_t* get_topic(const std::string& name);
   RdkafkaPointer<rd_kafka_queue_t> create_queue() const;
   // Also serves the handle's error events.
   Result<> check_error(rd_kafka_resp_err_t error, std::string_view subject);
-
- private:
   RdkafkaPointer<rd_kafka_AdminOptions_t> create_admin_options() const;
   Result<RdkafkaPointer<rd_kafka_event_t>> wait_for_result(rd_kafka_queue_t* queue,
                                                            std::string_view subject);
 
+ private:
   Properties properties_;
   std::map<std::int32_t, io::Address> brokers_;
   // The last connection error since a request succeeded.
   std::string connection_error_;
   // A broker that led a partition in the last fetch_partition_count, or -1.
   std::int32_t leader_id_ = -1;
+  // The leader of each partition in the last fetch_partition_count, by index.
+  std::map<std::int32_t, std::int32_t> partition_leader_ids_;
+  MonotonicTime throttle_end_time_;
   RdkafkaPointer<rd_kafka_t> handle_{nullptr, nullptr};
   std::map<std::string, RdkafkaPointer<rd_kafka_topic_t>> topics_;
 };

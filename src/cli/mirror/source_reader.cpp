@@ -1,6 +1,9 @@
 #include "cli/mirror/source_reader.h"
 
+#include <absl/strings/numbers.h>
+
 #include <cstring>
+#include <ranges>
 
 namespace vrlog::cli {
 namespace {
@@ -9,27 +12,71 @@ namespace {
 constexpr int kMaxQueuedRecordCount = 100'000;
 constexpr std::size_t kMaxQueuedKilobytes = 65'536;
 
+struct FetchLevel {
+  // Kafka 3.6 and 3.7 cancel a read from tiered storage after the request's fetch.wait.max.ms. A
+  // long wait is no default, because a partition that joins a broker's fetches waits for the one in
+  // flight.
+  Duration min_fetch_wait{};
+  // The next level starts if no record arrives for this long.
+  Duration max_stall{};
+};
+
+constexpr auto kFetchLevels =
+    std::to_array<FetchLevel>({{0ms, 1s}, {1s, 3s}, {10s, Duration::max()}});
+
+void raise_property(Properties& properties, const std::string& name, Duration min_value) {
+  std::int64_t value_ms = 0;
+  if (!absl::SimpleAtoi(properties[name], &value_ms) || value_ms * 1ms < min_value)
+    properties[name] = std::to_string(min_value / 1ms);
+}
+
 }  // namespace
 
-Result<std::unique_ptr<SourceReader>> SourceReader::create_reader(Properties properties) {
+Result<std::unique_ptr<SourceReader>> SourceReader::create_reader(Properties properties,
+                                                                  Duration timeout) {
   properties["queued.min.messages"] = std::to_string(kMaxQueuedRecordCount);
   properties["queued.max.messages.kbytes"] = std::to_string(kMaxQueuedKilobytes);
-  // A partition that joins a broker's fetches waits for the fetch in flight.
-  properties.insert({{"fetch.wait.max.ms", "50"},
-                     {"fetch.max.bytes", "8388608"},
-                     {"max.partition.fetch.bytes", "2097152"}});
-  return std::make_unique<SourceReader>(TRY(SourceClient::create_client(std::move(properties))));
+  properties.insert({{"fetch.wait.max.ms", "50"}, {"max.partition.fetch.bytes", "2097152"}});
+  auto reader = std::make_unique<SourceReader>(std::move(properties), timeout);
+  TRY(reader->open_client(0));
+  return reader;
 }
 
 SourceReader::~SourceReader() {
   while (!positions_.empty()) stop_partition(PartitionId(positions_.begin()->first));
 }
 
-Result<> SourceReader::start_partition(const PartitionId& id, std::int64_t offset) {
+Result<> SourceReader::open_client(std::size_t level) {
+  // librdkafka's limits for socket.timeout.ms are 1 s above fetch.wait.max.ms, and 5 minutes.
+  constexpr Duration kMinSocketTimeout = 15s;
+  constexpr Duration kMaxSocketTimeout = 5min;
+  Properties properties = properties_;
+  raise_property(properties, "fetch.wait.max.ms", kFetchLevels.at(level).min_fetch_wait);
+  // On a slow link, librdkafka would discard each large response at its timeout.
+  const bool is_last_level = level + 1 == kFetchLevels.size();
+  properties.emplace("fetch.max.bytes", is_last_level ? "1048576" : "8388608");
+  if (is_last_level) {
+    raise_property(properties, "socket.timeout.ms",
+                   std::clamp(timeout_, kMinSocketTimeout, kMaxSocketTimeout));
+  }
+  std::unique_ptr<SourceClient> client = TRY(SourceClient::create_client(std::move(properties)));
+  const std::map<PartitionId, Position> positions = positions_;
+  for (const auto& [id, position] : positions) stop_partition(id);
+  queue_ = client->create_queue();
+  client_ = std::move(client);
+  level_ = level;
+  for (const auto& [id, position] : positions)
+    TRY(start_partition(id, position.offset, position.known_end));
+  return {};
+}
+
+Result<> SourceReader::start_partition(const PartitionId& id, std::int64_t offset,
+                                       std::int64_t known_end) {
   if (rdkafka::rd_kafka_consume_start_queue(client_->get_topic(id.topic), id.index, offset,
                                             queue_.get()) != 0)
     return client_->check_error(rdkafka::rd_kafka_last_error(), id.describe_partition());
-  positions_[id] = offset;
+  positions_[id] = {offset, known_end};
+  progress_time_ = std::chrono::steady_clock::now();
   return {};
 }
 
@@ -52,22 +99,37 @@ Result<SourceChunks> SourceReader::read_chunks(Duration timeout) {
   TRY(result_);
   expected_record_count_ = chunks_.empty() ? 0 : 2 * std::max(message_count, 0) / chunks_.size();
   TRY(client_->check_error(RD_KAFKA_RESP_ERR_NO_ERROR, ""));
-  for (const auto& [id, chunk] : chunks_) positions_.at(id) = chunk.end_offset;
+  advance_positions();
   // After finding the queue full, librdkafka's broker threads sleep for a second. A seek wakes
   // them.
   if (message_count >= kMaxQueuedRecordCount || byte_count_ >= kMaxQueuedKilobytes * 1000) {
-    for (const auto& [id, offset] : positions_)
-      rdkafka::rd_kafka_seek(client_->get_topic(id.topic), id.index, offset, 0);
+    for (const auto& [id, position] : positions_)
+      rdkafka::rd_kafka_seek(client_->get_topic(id.topic), id.index, position.offset, 0);
   }
+  TRY(adapt_fetch_level());
   return std::exchange(chunks_, {});
 }
 
-std::int64_t SourceReader::get_high_watermark(const PartitionId& id) const {
-  std::int64_t low = -1;
-  std::int64_t high = -1;
-  rdkafka::rd_kafka_get_watermark_offsets(client_->get_handle(), id.topic.c_str(), id.index, &low,
-                                          &high);
-  return high;
+void SourceReader::advance_positions() {
+  for (auto& [id, chunk] : chunks_) {
+    std::int64_t low_watermark = -1;
+    rdkafka::rd_kafka_get_watermark_offsets(client_->get_handle(), id.topic.c_str(), id.index,
+                                            &low_watermark, &chunk.high_watermark);
+    Position& position = positions_.at(id);
+    if (position.is_behind()) progress_time_ = std::chrono::steady_clock::now();
+    position = {chunk.end_offset, chunk.is_at_end ? chunk.end_offset : chunk.high_watermark};
+  }
+}
+
+Result<> SourceReader::adapt_fetch_level() {
+  const MonotonicTime now = std::chrono::steady_clock::now();
+  if (std::ranges::none_of(std::views::values(positions_), &Position::is_behind)) {
+    progress_time_ = now;
+    return level_ == 0 ? Result<>() : open_client(0);
+  }
+  // A quota's delay is no stall, and a new connection would evade it.
+  const Duration stall = now - std::max(progress_time_, client_->get_throttle_end_time());
+  return stall > kFetchLevels.at(level_).max_stall ? open_client(level_ + 1) : Result<>();
 }
 
 void SourceReader::handle_message(const rd_kafka_message_t& message) {
@@ -87,6 +149,7 @@ void SourceReader::handle_message(const rd_kafka_message_t& message) {
     last_chunk_->records.reserve(expected_record_count_);
   }
   last_chunk_->end_offset = std::max(last_chunk_->end_offset, message.offset + (is_end ? 0 : 1));
+  last_chunk_->is_at_end = is_end;
   if (is_end) return;
   rd_kafka_timestamp_type_t timestamp_type{};
   partition::Record& record = last_chunk_->records.emplace_back();

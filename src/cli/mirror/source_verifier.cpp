@@ -21,16 +21,21 @@ Result<SourceVerifier> SourceVerifier::create_verifier(const MirrorOptions& opti
   properties["fetch.wait.max.ms"] = "1";
   properties["max.partition.fetch.bytes"] = "16384";
   SourceVerifier verifier;
-  verifier.reader_ = TRY(SourceReader::create_reader(std::move(properties)));
+  verifier.reader_ = TRY(SourceReader::create_reader(std::move(properties), options.timeout));
+  verifier.client_ = TRY(SourceClient::create_client(options.source_properties));
+  verifier.timeout_ = std::max<Duration>(options.timeout, kSourceTimeoutMs * 1ms);
   verifier.allows_gaps_ = options.should_renumber;
   return verifier;
 }
 
 Result<std::set<PartitionId>> SourceVerifier::verify_records(
     std::map<PartitionId, RecordIdentity> expected) {
+  constexpr Duration kRangeCheckInterval = 1s;
   std::set<PartitionId> compared_ids;
   TRY(check_ranges(expected));
-  for (const auto& [id, record] : expected) TRY(reader_->start_partition(id, record.source_offset));
+  for (const auto& [id, record] : expected)
+    TRY(reader_->start_partition(id, record.source_offset, record.source_offset + 1));
+  MonotonicTime check_time;
   for (auto progress_time = std::chrono::steady_clock::now(); !expected.empty();) {
     for (const auto& [id, chunk] : TRY(reader_->read_chunks(100ms))) {
       // The high watermark of a new Kafka leader can be below the record for a moment.
@@ -40,25 +45,33 @@ Result<std::set<PartitionId>> SourceVerifier::verify_records(
       expected.erase(id);
       progress_time = std::chrono::steady_clock::now();
     }
-    if (!expected.empty() &&
-        std::chrono::steady_clock::now() - progress_time > kSourceTimeoutMs * 1ms) {
-      TRY(reader_->get_client().check_error(RD_KAFKA_RESP_ERR__TIMED_OUT,
-                                            expected.begin()->first.describe_partition()));
-    }
+    const MonotonicTime now = std::chrono::steady_clock::now();
+    if (expected.empty()) break;
+    if (now - progress_time > timeout_ || stop_.stop_requested())
+      TRY(client_->check_error(RD_KAFKA_RESP_ERR__TIMED_OUT,
+                               expected.begin()->first.describe_partition()));
+    // A slow source still answers ListOffsets, and one that is down ends the wait here.
+    if (now - std::max(progress_time, check_time) < kRangeCheckInterval) continue;
+    TRY(list_offsets(expected, RD_KAFKA_OFFSET_END));
+    check_time = now;
   }
   return compared_ids;
 }
 
-Result<> SourceVerifier::check_ranges(std::map<PartitionId, RecordIdentity>& expected) {
-  if (expected.empty()) return {};
+Result<OffsetMap> SourceVerifier::list_offsets(
+    const std::map<PartitionId, RecordIdentity>& expected, std::int64_t position) {
   std::vector<PartitionId> ids;
   ids.reserve(expected.size());
   for (const auto& [id, record] : expected) ids.push_back(id);
-  const OffsetMap starts = TRY(reader_->get_client().list_offsets(ids, RD_KAFKA_OFFSET_BEGINNING));
-  const OffsetMap ends = TRY(reader_->get_client().list_offsets(ids, RD_KAFKA_OFFSET_END));
-  for (const PartitionId& id : ids) {
+  return client_->list_offsets(ids, position);
+}
+
+Result<> SourceVerifier::check_ranges(std::map<PartitionId, RecordIdentity>& expected) {
+  if (expected.empty()) return {};
+  const OffsetMap starts = TRY(list_offsets(expected, RD_KAFKA_OFFSET_BEGINNING));
+  for (const auto& [id, end] : TRY(list_offsets(expected, RD_KAFKA_OFFSET_END))) {
     const std::int64_t offset = expected.at(id).source_offset;
-    TRY(check_source_end(id, offset + 1, ends.at(id)));
+    TRY(check_source_end(id, offset + 1, end));
     if (offset < starts.at(id)) expected.erase(id);
   }
   return {};

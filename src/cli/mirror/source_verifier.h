@@ -1,5 +1,7 @@
 #pragma once
 
+#include <stop_token>
+
 #include "cli/mirror/record_identity.h"
 #include "cli/mirror/source_reader.h"
 
@@ -22,10 +24,14 @@ class SourceVerifier {
   // after an error.
   Result<std::set<PartitionId>> verify_records(std::map<PartitionId, RecordIdentity> expected);
   Result<std::string> fetch_topic_id(const std::string& topic) {
-    return reader_->get_client().fetch_topic_id(topic);
+    return client_->fetch_topic_id(topic);
   }
+  // A verification that waits for a slow source then ends with an error.
+  void set_stop_token(std::stop_token stop) { stop_ = std::move(stop); }
 
  private:
+  Result<OffsetMap> list_offsets(const std::map<PartitionId, RecordIdentity>& expected,
+                                 std::int64_t position);
   // Removes the records below the source's start from expected, and fails for one beyond its end.
   Result<> check_ranges(std::map<PartitionId, RecordIdentity>& expected);
   // Returns whether chunk has a record to compare.
@@ -33,6 +39,10 @@ class SourceVerifier {
                               const SourceChunk& chunk) const;
 
   std::unique_ptr<SourceReader> reader_;
+  // It sends no fetch, so a quota or a large response delays none of its requests.
+  std::unique_ptr<SourceClient> client_;
+  std::stop_token stop_;
+  Duration timeout_{};
   bool allows_gaps_ = false;
 };
 

@@ -66,7 +66,6 @@ std::int64_t MirrorStatus::get_target_end(const PartitionId& id) const {
 }
 
 Json MirrorStatus::make_report() const {
-  constexpr Duration kMaxSyncDuration = 10s;
   const std::scoped_lock lock(mutex_);
   std::map<std::string, std::int64_t> topic_lags;
   std::int64_t total_lag = 0;

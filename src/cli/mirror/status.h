@@ -10,6 +10,9 @@
 
 namespace vrlog::cli {
 
+// A comparison of the source and the target is overdue this long after its sync interval.
+inline constexpr Duration kMaxSyncDuration = 10s;
+
 // The progress of a mirror. Any thread may use it.
 class MirrorStatus {
  public:

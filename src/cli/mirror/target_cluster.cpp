@@ -1,10 +1,25 @@
 #include "cli/mirror/target_cluster.h"
 
-#include "cli/kafka/coordinator.h"
+#include "cli/kafka/offset_commits.h"
 #include "kafka/protocol/fetch.h"
 #include "kafka/protocol/offsets.h"
 
 namespace vrlog::cli {
+namespace {
+
+protocol::OffsetCommitRequest make_commit_request(const std::string& group,
+                                                  const GroupCommits& commits) {
+  protocol::OffsetCommitRequest request{.group_id = group};
+  for (const auto& [id, commit] : commits) {
+    if (request.topics.empty() || request.topics.back().name != id.topic)
+      request.topics.push_back({.name = id.topic});
+    request.topics.back().partitions.push_back(
+        {.index = id.index, .offset = commit.offset, .metadata = commit.metadata});
+  }
+  return request;
+}
+
+}  // namespace
 
 Result<> check_append_result(const PartitionId& id,
                              const protocol::ProducePartitionResponse& result) {
@@ -137,15 +152,14 @@ Result<GroupCommits> TargetCluster::fetch_commits(const std::string& group) {
 }
 
 Result<bool> TargetCluster::commit_offsets(const std::string& group, const GroupCommits& commits) {
-  protocol::OffsetCommitRequest request{.group_id = group};
-  for (const auto& [id, commit] : commits) {
-    if (request.topics.empty() || request.topics.back().name != id.topic)
-      request.topics.push_back({.name = id.topic});
-    request.topics.back().partitions.push_back(
-        {.index = id.index, .offset = commit.offset, .metadata = commit.metadata});
-  }
+  protocol::OffsetCommitRequest request = make_commit_request(group, commits);
+  for (auto& topic : request.topics) TRY(add_leader_epochs(client_, topic));
+  return send_commits(std::move(request));
+}
+
+Result<bool> TargetCluster::send_commits(protocol::OffsetCommitRequest request) {
   bool has_members = false;
-  if (commits.empty()) return true;
+  if (request.topics.empty()) return true;
   TRY(commit_in_parts(client_, std::move(request), [&](const auto& response) {
     const protocol::KafkaError error = find_partition_error(response);
     if (error != protocol::kUnknownMemberId && error != protocol::kRebalanceInProgress)
@@ -174,7 +188,7 @@ Result<> TargetCluster::delete_offsets(const std::string& group,
 
 Result<> TargetCluster::store_mirror_commits(const std::string& group,
                                              const GroupCommits& commits) {
-  if (TRY(commit_offsets(group, commits))) return {};
+  if (TRY(send_commits(make_commit_request(group, commits)))) return {};
   return make_error(ErrorCode::kFailedPrecondition,
                     "group {:?} of the target holds the mirror's progress; stop its consumers",
                     group);

@@ -3,6 +3,7 @@
 #include "cli/kafka/client.h"
 #include "cli/mirror/partition_id.h"
 #include "cli/mirror/record_identity.h"
+#include "kafka/protocol/group_offsets.h"
 #include "kafka/protocol/produce.h"
 
 namespace vrlog::cli {
@@ -54,6 +55,8 @@ class TargetCluster {
   Result<> store_mirror_commits(const std::string& group, const GroupCommits& commits);
 
  private:
+  Result<bool> send_commits(protocol::OffsetCommitRequest request);
+
   KafkaClient client_;
 };
 

@@ -1,5 +1,7 @@
 #include "cli/mirror/topic_sync.h"
 
+#include <absl/strings/numbers.h>
+
 #include "control/topic_settings.h"
 #include "control/topic_state.h"
 
@@ -7,6 +9,12 @@ namespace vrlog::cli {
 namespace {
 
 constexpr const char* kMinInSyncKey = "min.insync.replicas";
+constexpr const char* kMaxBatchSizeKey = "max.message.bytes";
+
+bool is_enforced_setting(const std::string& key) {
+  return std::ranges::count(control::list_effective_settings({}), key,
+                            &control::EffectiveSetting::name) > 0;
+}
 
 // Returns whether settings has a value for the retention limit key that is below that of config.
 bool has_lower_limit(const Properties& settings, const std::string& key, const Json& config) {
@@ -43,6 +51,9 @@ Result<TopicSizes> TopicSynchronizer::prepare_topics() {
     if (target.value("mirror_state", "") != "target") TRY(adopt_topic(target));
     known_targets_[name] = target.at("partition_count");
     context_.target_topic_ids[name] = target.at("topic_id");
+    Properties settings = source_settings_.at(name);
+    settings.merge(target.at("config").get<Properties>());
+    context_.codec_requirements[name] = get_codec_requirement(context_.options, settings);
     std::optional<std::uint64_t>& promotion_count = context_.promotion_counts[name];
     promotion_count.reset();
     if (target.contains("promotion_count"))
@@ -128,21 +139,23 @@ Result<Properties> TopicSynchronizer::fetch_settings(const std::string& name) {
     return settings;
   }
   if (!source_settings) return tl::unexpected(source_settings.error());
-  const std::string policy = (*source_settings)["cleanup.policy"].value;
+  const std::string policy =
+      source_settings->try_emplace("cleanup.policy", SourceSetting{"delete"}).first->second.value;
   if (policy.find("compact") != std::string::npos && !context_.options.should_renumber) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "topic {:?} has cleanup.policy={:?} in the source, which leaves gaps between "
                       "offsets; {}",
                       name, policy, kRenumberAdvice);
   }
-  // Kafka ignores the retention limits of such a topic.
-  if (policy == "compact") settings.insert({{"retention.ms", "-1"}, {"retention.bytes", "-1"}});
+  // Kafka ignores the retention limits of any other topic, also of one whose policy list is empty.
+  const bool has_retention = policy.find("delete") != std::string::npos;
+  if (!has_retention) settings.insert({{"retention.ms", "-1"}, {"retention.bytes", "-1"}});
   for (const char* key : control::kRetentionKeys) {
     const auto setting = source_settings->find(key);
     if (setting == source_settings->end()) continue;
     const auto limit = control::normalize_setting(
         key, setting->second.delayed_value.value_or(setting->second.value));
-    if (limit) source_retention_[name][key] = policy == "compact" ? "-1" : *limit;
+    if (limit) source_retention_[name][key] = has_retention ? *limit : "-1";
   }
   for (const auto& [key, setting] : *source_settings) {
     if (control::is_inert_setting(key) && !setting.is_explicit) continue;
@@ -151,14 +164,27 @@ Result<Properties> TopicSynchronizer::fetch_settings(const std::string& name) {
           "topic {:?}: the shorter {} is not copied until its delay in the source has ended", name,
           key));
     }
-    if (const auto value = control::normalize_setting(key, setting.value)) {
-      settings.emplace(key, *value);
-    } else if (setting.is_explicit && !settings.contains(key)) {
-      context_.status.print_notice(fmt::format(
-          "topic {:?}: the unsupported setting {:?}={:?} is not copied", name, key, setting.value));
-    }
+    if (!settings.contains(key)) copy_setting(name, key, setting, settings);
   }
   return settings;
+}
+
+void TopicSynchronizer::copy_setting(const std::string& name, const std::string& key,
+                                     const SourceSetting& setting, Properties& settings) {
+  if (const auto value = control::normalize_setting(key, setting.value)) {
+    settings[key] = *value;
+  } else if (std::int64_t size = 0; key == kMaxBatchSizeKey &&
+                                    absl::SimpleAtoi(setting.value, &size) &&
+                                    size > control::kLargeBatchThreshold) {
+    // Unlike a higher limit, this one needs no particular format or wal_size in the target.
+    settings[key] = std::to_string(control::kLargeBatchThreshold);
+    context_.status.print_notice(fmt::format(
+        "topic {:?}: {}={} exceeds vrlog's maximum, so the target gets {}; --config sets it", name,
+        key, size, settings[key]));
+  } else if (setting.is_explicit || is_enforced_setting(key)) {
+    context_.status.print_notice(fmt::format(
+        "topic {:?}: the unsupported setting {:?}={:?} is not copied", name, key, setting.value));
+  }
 }
 
 Result<> TopicSynchronizer::check_cluster_ids() {
@@ -214,7 +240,8 @@ Result<> TopicSynchronizer::alter_target(const Json& topic, std::int32_t partiti
                                          Properties settings) {
   const std::string name = topic.at("name");
   const std::int32_t target_count = topic.at("partition_count");
-  if (settings.contains(kMinInSyncKey)) {
+  if (settings.contains(kMinInSyncKey) &&
+      !context_.options.setting_overrides.contains(kMinInSyncKey)) {
     const int majority_size = (topic.at("replica_count").get<int>() / 2) + 1;
     settings[kMinInSyncKey] =
         std::to_string(std::min(std::stoi(settings[kMinInSyncKey]), majority_size));

@@ -32,6 +32,9 @@ class TopicSynchronizer {
   // Stops copying the promoted topics, and returns the other topics of the target by name.
   Result<std::map<std::string, Json>> list_targets();
   Result<Properties> fetch_settings(const std::string& name);
+  // Adds the nearest value that vrlog accepts to settings, and names a difference.
+  void copy_setting(const std::string& name, const std::string& key, const SourceSetting& setting,
+                    Properties& settings);
   // Removes each source limit that has a key in reasons and is below that of the target's topic.
   void remove_shorter_retention(const Json& topic, const Properties& reasons);
   Result<> check_cluster_ids();

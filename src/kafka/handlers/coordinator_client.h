@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/checksum.h"
 #include "kafka/connection/call.h"
 #include "kafka/connection/connection.h"
 #include "kafka/coordinator/queries.h"
@@ -12,12 +13,17 @@ namespace vrlog::kafka {
 using UnrepeatableQueries =
     boost::mp11::mp_list<CommitQuery, DeleteQuery, DeleteOffsetsQuery, protocol::LeaveGroupRequest>;
 
+inline GroupId get_coordinator_partition(std::string_view group_id, std::uint32_t partition_count) {
+  return {kConsumerGroupTopic,
+          static_cast<std::uint32_t>(compute_checksum(to_bytes(group_id)).value % partition_count)};
+}
+
 // With arrival, the query fails if an interruption of this node may have delayed it.
 template <typename Query>
-void query_partition(const Call& call, GroupId partition, FencingToken token, Query query,
-                     auto on_response, std::optional<vsr::Arrival> arrival = {}) {
+void send_query(vsr::RequestRouter& router, FormatVersion version, GroupId partition,
+                FencingToken token, Query query, auto on_response,
+                std::optional<vsr::Arrival> arrival = {}) {
   using Response = typename Query::Response;
-  const FormatVersion version = call.context.backend.get_format_version();
   // A revert can have lowered the version since the Call started.
   if (!format::type_exists_in<Query>(version))
     return on_response(Response{.error = protocol::kUnsupportedVersion});
@@ -31,9 +37,15 @@ void query_partition(const Call& call, GroupId partition, FencingToken token, Qu
                     ? *std::move(response)
                     : Response{.error = protocol::kNotCoordinator});
   };
-  vsr::RequestRouter& router = call.context.router;
   if (!arrival) return router.submit_request(partition, std::move(request), std::move(on_reply));
   router.submit_unsequenced_request(partition, std::move(request), *arrival, std::move(on_reply));
+}
+
+template <typename Query>
+void query_partition(const Call& call, GroupId partition, FencingToken token, Query query,
+                     auto on_response, std::optional<vsr::Arrival> arrival = {}) {
+  send_query(call.context.router, call.context.backend.get_format_version(), partition, token,
+             std::move(query), std::move(on_response), arrival);
 }
 
 // A query that carries its connection's FencingToken. While the coordinator finds the token

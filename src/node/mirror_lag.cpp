@@ -1,0 +1,26 @@
+#include "node/mirror_lag.h"
+
+namespace vrlog::node {
+
+void store_mirror_lag(const MirrorLag& lag, nlohmann::json& progress) {
+  nlohmann::json& json = progress["lag"] = {{"record_count", lag.record_count},
+                                            {"is_source_growing", lag.is_source_growing},
+                                            {"promotion_count", lag.promotion_count}};
+  if (lag.expiry_time) json["expiry_time_ms"] = lag.expiry_time->time_since_epoch().count();
+}
+
+std::optional<MirrorLag> load_mirror_lag(const nlohmann::json& progress) {
+  try {
+    const nlohmann::json& json = progress.at("lag");
+    MirrorLag lag{.record_count = json.at("record_count"),
+                  .is_source_growing = json.at("is_source_growing"),
+                  .promotion_count = json.at("promotion_count")};
+    if (json.contains("expiry_time_ms"))
+      lag.expiry_time = WallTime(json.at("expiry_time_ms").get<std::int64_t>() * 1ms);
+    return lag;
+  } catch (const nlohmann::json::exception&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace vrlog::node
