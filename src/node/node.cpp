@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "control/admin/arguments.h"
 #include "control/text.h"
+#include "format/features.h"
 #include "node/client_migration.h"
 #include "node/clients/client_distributor.h"
 #include "node/cluster_verifier.h"
@@ -48,7 +49,7 @@ Buffer find_node_file(const storage::DataDirectory& directory, std::string_view 
 format::VersionRange get_registered_versions(const NodeOptions& options) {
   format::VersionRange versions = options.format_versions;
   if (options.data_directories.size() > 1)
-    versions.min = std::max(versions.min, storage::kFirstVolumeVersion);
+    versions.min = std::max(versions.min, get_first_version(Feature::kVolumes));
   return versions;
 }
 
@@ -168,8 +169,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     if (operation == "node.status") {
       readiness_->check_readiness(
           *agent_, [this, on_done = std::move(on_done)](Readiness readiness) mutable {
-            collect_node_status(shards_, options_, *agent_, std::move(readiness),
-                                volumes_.list_statuses(), std::move(on_done));
+            collect_node_status(shards_, options_, *agent_, make_storage_report(),
+                                std::move(readiness), volumes_.list_statuses(), std::move(on_done));
           });
     } else if (operation == "topic.alter") {
       alter_topic(shards_, *agent_, options_.control.record_deletion_delay, arguments,
@@ -451,7 +452,12 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     const control::NodeInfo* registered = agent_->get_metadata()->find_node(options_.node_id);
     if (registered != nullptr && registered->process_id == identity_.process_id)
       boot_positions_.release_positions(*store_);
-    control::NodeReport report = load_.add_load(levels_->get_report());
+    return load_.add_load(make_storage_report());
+  }
+
+  control::NodeReport make_storage_report() const {
+    if (!levels_) return {};
+    control::NodeReport report = levels_->get_report();
     if (boot_positions_.is_pinned()) report.wal_positions = boot_positions_.get_positions();
     // Nothing waits for the rewrite of that file after an interrupted change of the level.
     if (boot_positions_.has_file()) report.converted_version = {};
