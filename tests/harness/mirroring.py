@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import ssl
 import subprocess
 
 from harness.commands import VRLOG, run_command, wait_until
@@ -22,6 +23,41 @@ def run_mirror(source, target, *arguments, **options):
 
 def get_refusal(source, target, *arguments):
     return run_mirror(source, target, *arguments, expected_status=1).stderr
+
+
+def promote_topic(cluster, topic=TOPIC):
+    """Waits until a following mirror has found the source idle."""
+    wait_until(lambda: cluster.run_admin("topic", "promote", topic,
+                                         expected_status=None).returncode == 0, "the promotion")
+
+
+def write_properties(directory, *lines):
+    """Returns the options that pass lines to a mirror."""
+    (path := directory / "source.properties").write_text("\n".join(lines))
+    return ["--from-config", path]
+
+
+def create_certificate(directory):
+    """Returns a self-signed certificate for 127.0.0.1 and localhost, and its key."""
+    certificate, key = directory / "certificate.pem", directory / "key.pem"
+    run_command("openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=test",
+                "-addext", "subjectAltName=IP:127.0.0.1,DNS:localhost", "-keyout", key,
+                "-out", certificate)
+    return certificate, key
+
+
+def create_server_context(certificate, key):
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(certificate, key)
+    return context
+
+
+def use_rdkafka_groups(kafka, directory):
+    """Enables TLS in kafka. Returns options with a property that vrlog's own client lacks."""
+    certificate, key = create_certificate(directory)
+    kafka.tls_context = create_server_context(certificate, key)
+    return write_properties(directory, "security.protocol=SSL", f"ssl.ca.location={certificate}",
+                            "ssl.endpoint.identification.algorithm=none", "ssl.cipher.suites=HIGH")
 
 
 class Follower(subprocess.Popen):

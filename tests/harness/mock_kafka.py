@@ -1,6 +1,7 @@
 """A one-broker Kafka source with logs that vrlog cannot have: gaps, and arbitrary start offsets."""
 
 import socketserver
+import ssl
 import struct
 import time
 import uuid
@@ -74,6 +75,10 @@ class MockKafka(socketserver.ThreadingTCPServer):
         self.broker = (1, "127.0.0.1", port)
         self.topics: dict[str, list[MockLog]] = {}
         self.has_topic_ids = True
+        self.tls_context: ssl.SSLContext | None = None
+        # Those of the requests on librdkafka's connections.
+        self.rdkafka_api_keys: set[int] = set()
+        self.commit_metadata = "note"
         self.settings: dict[str, str | None] = {}
         # The keys of settings that are defaults of the broker.
         self.default_keys: set[str] = set()
@@ -154,17 +159,31 @@ class MockKafka(socketserver.ThreadingTCPServer):
 
     def fetch_commits(self, request: Any) -> Any:
         offsets = self.commits.get(request.consumer_group, {})
-        return [(name, [(index, offsets.get(index, -1), "note", 0) for index in indexes])
-                for name, indexes in request.topics],
+        return [(name, [(index, offsets.get(index, -1), self.commit_metadata, 0)
+                        for index in indexes]) for name, indexes in request.topics],
 
 
 class RequestHandler(socketserver.StreamRequestHandler):
     server: MockKafka
 
+    def setup(self) -> None:
+        if self.server.tls_context:
+            self.request = self.server.tls_context.wrap_socket(self.request, server_side=True)
+        super().setup()
+
+    def finish(self) -> None:
+        super().finish()
+        self.request.close()
+
     def handle(self) -> None:
+        is_rdkafka = False
         while prefix := self.rfile.read(4):
             frame = self.rfile.read(int.from_bytes(prefix, "big"))
             key, version, correlation_id, client_id_size = struct.unpack_from(">hhih", frame)
+            # Its first ApiVersions request has its name.
+            is_rdkafka = is_rdkafka or b"librdkafka" in frame
+            if is_rdkafka:
+                self.server.rdkafka_api_keys.add(key)
             body = self.encode_response(key, version, frame[10 + client_id_size:])
             self.wfile.write(struct.pack(">ii", 4 + len(body), correlation_id) + body)
 

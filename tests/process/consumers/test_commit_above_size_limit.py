@@ -10,15 +10,16 @@ pytestmark = pytest.mark.bug(495)
 PARTITION_COUNT = 200
 
 
+@pytest.mark.parametrize("max_request_size", ["4MiB", "64KiB"])
 @pytest.mark.parametrize("operation", ["mirror", "undelete"])
-def test_group_with_long_metadata(start_cluster, connect_client, operation):
-    cluster = start_cluster(1)
+def test_group_with_long_metadata(start_cluster, connect_client, operation, max_request_size):
+    cluster = start_cluster(1, max_request_size=max_request_size)
     cluster.create_topic(TOPIC, PARTITION_COUNT, 1)
     client = connect_client(cluster, 1)
     for index in range(PARTITION_COUNT):
         client.commit_offsets("billing", {index: 0}, metadata="m" * 4096)
     if operation == "mirror":
-        source, cluster = cluster, start_cluster(1)
+        source, cluster = cluster, start_cluster(1, max_request_size=max_request_size)
         run_mirror(source, cluster)
     else:
         cluster.run_client("group", "delete", "billing")

@@ -4,14 +4,16 @@ import pytest
 from kafka.errors import GroupCoordinatorNotAvailableError, NotCoordinatorForGroupError
 from kafka.protocol.commit import OffsetFetchRequest
 
-from harness.mirroring import TOPIC, read_commits, run_mirror
+from harness.mirroring import TOPIC, read_commits, run_mirror, use_rdkafka_groups
 from harness.mock_kafka import MockLog
 
 pytestmark = pytest.mark.bug(499)
 
 
+@pytest.mark.parametrize("uses_rdkafka", [False, True])
 @pytest.mark.parametrize("error", [GroupCoordinatorNotAvailableError, NotCoordinatorForGroupError])
-def test_commits_are_copied_after_coordinator_error(kafka, start_cluster, error):
+def test_commits_are_copied_after_coordinator_error(kafka, start_cluster, tmp_path, error,
+                                                    uses_rdkafka):
     kafka.topics[TOPIC] = [log := MockLog()]
     log.append_values([b"value"] * 5)
     kafka.commits["billing"] = {0: 3}
@@ -21,6 +23,7 @@ def test_commits_are_copied_after_coordinator_error(kafka, start_cluster, error)
     kafka.handlers[OffsetFetchRequest[2]] = lambda request: (
         ([], error_codes.pop()) if error_codes else (*kafka.fetch_commits(request), 0))
     target = start_cluster(1)
-    run_mirror(kafka, target)
+    options = [*use_rdkafka_groups(kafka, tmp_path), "--listed-groups"] if uses_rdkafka else []
+    run_mirror(kafka, target, *options)
     assert not error_codes
     assert read_commits(target, "billing") == {0: 3}

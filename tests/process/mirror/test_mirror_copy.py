@@ -141,7 +141,7 @@ def test_uses_tls_and_sasl_on_both_sides(start_cluster, tmp_path):
     source.produce_lines(TOPIC, ["a", "b"], *credentials[source], "writer")
     source.run_client("group", "reset", "billing", "--create", "--topic", TOPIC, "--to=1",
                       *credentials[source], "mirror")
-    arguments = [*credentials[target], "mirror",
+    arguments = [*credentials[target], "mirror", "--listed-groups",
                  "--tls-certificate-file", target.tls_directory / "admin.crt"]
     source_arguments = ["--from-tls-ca-file", source.tls_directory / "ca.crt", "--from-user=mirror",
                         "--from-password-file"]

@@ -45,7 +45,7 @@ def test_fails_over_to_standby_and_back(source, target):
         wait_for_copy(active, standby)
         active.run_dev("kill", 1)
         follower.wait_for_report(lambda report: "source" in (report["problem"] or ""))
-        standby.run_admin("topic", "promote", TOPIC)
+        standby.run_admin("topic", "promote", TOPIC, "--force")
         standby.produce_lines(TOPIC, make_lines("second", 10))
         assert "is promoted" in follower.wait_for_exit(0)
     commit_offsets(standby, "billing", {0: 15})

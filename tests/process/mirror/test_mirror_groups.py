@@ -1,0 +1,122 @@
+"""A mirror exits with status 0 only if it has copied the offsets of every group."""
+
+import threading
+
+import pytest
+from kafka.protocol.commit import GroupCoordinatorRequest, OffsetFetchRequest
+from kafka.protocol.types import Array, Int16, Int32, Int64, String
+
+from harness.faults.node_client import define_request
+from harness.mirroring import (TOPIC, get_refusal, read_commit_metadata, read_commits, read_values,
+                               run_mirror, use_rdkafka_groups)
+from harness.mock_kafka import MockLog
+from harness.scenarios.restored_topics import call_until_accepted, make_topic_array
+
+Latin1CommitRequest = define_request(
+    8, 0, {"group": String("latin-1"),
+           "topics": make_topic_array(("index", Int32), ("offset", Int64), ("metadata", String()))},
+    {"topics": Array(("name", String()), ("partitions", Array(("index", Int32), ("error", Int16))))})
+
+
+@pytest.fixture
+def kafka(kafka):
+    kafka.topics[TOPIC] = [log := MockLog()]
+    log.append_values([b"value"] * 5)
+    kafka.commits = {"billing": {0: 3}}
+    return kafka
+
+
+@pytest.mark.bug(265)
+@pytest.mark.parametrize("group", ["billing-eu", "billing\0eu", "billing\ufffd"], ids=ascii)
+def test_group_id_is_copied_exactly(source, target, connect_client, group):
+    source.create_topic(TOPIC, 1, 1)
+    source.produce_lines(TOPIC, ["value"] * 5)
+    connect_client(source, 1).commit_offsets(group, {0: 3})
+    run_mirror(source, target)
+    assert connect_client(target, 1).fetch_committed_offset(group) == (0, 3)
+
+
+@pytest.mark.bug(265)
+def test_group_id_that_is_not_utf8_is_reported(source, target, connect_client):
+    source.create_topic(TOPIC, 1, 1)
+    client = connect_client(source, 1)
+    client.find_coordinator("billing")
+    call_until_accepted(client, Latin1CommitRequest("caf\xe9", [(TOPIC, [(0, 0, "")])]), -1)
+    assert "is not UTF-8" in get_refusal(source, target)
+
+
+@pytest.mark.bug(2201)
+@pytest.mark.parametrize("grant, cause", [
+    ([], "may not describe every group"), (["--prefix=a"], "may not describe every group"),
+    (["--prefix="], None)])
+def test_hidden_groups_are_reported(start_cluster, target, tmp_path, grant, cause):
+    source = start_cluster(1, kafka_security_protocol="SASL_PLAINTEXT")
+    (password_file := tmp_path / "password").write_text("test-password")
+    source.create_topic(TOPIC, 1, 1)
+    for user in ("app", "mirror"):
+        source.run_admin("user", "set", user, "--password-file", password_file)
+        source.run_admin("user", "grant", user, "read", "--name", TOPIC)
+    for group in ("audit", "billing"):
+        source.run_admin("user", "grant", "app", "read", "--resource=group", "--name", group)
+        source.run_client("group", "reset", group, "--create", "--topic", TOPIC, "--to=0",
+                          "--user=app", "--password-file", password_file)
+    if grant:
+        source.run_admin("user", "grant", "mirror", "read", "--resource=group", *grant)
+    options = ["--from-user=mirror", "--from-password-file", password_file]
+    if cause:
+        assert cause in get_refusal(source, target, *options)
+        options.append("--listed-groups")
+    run_mirror(source, target, *options)
+    assert read_commits(target, "audit") == ({0: 0} if grant else {})
+    assert read_commits(target, "billing") == ({} if cause else {0: 0})
+
+
+@pytest.mark.bug(2201)
+def test_share_group_of_a_copied_topic_is_reported(kafka, target):
+    kafka.share_groups = {"workers": "other"}
+    run_mirror(kafka, target)
+    kafka.share_groups = {"workers": TOPIC}
+    assert 'share group "workers"' in get_refusal(kafka, target)
+    run_mirror(kafka, target, "--group=billing")
+    assert read_commits(target, "billing") == {0: 3}
+
+
+@pytest.mark.bug(4001)
+def test_librdkafka_fetches_no_commit(kafka, target):
+    """Its admin requests to a coordinator can abort the process when a connection fails."""
+    run_mirror(kafka, target)
+    assert read_commits(target, "billing") == {0: 3}
+    assert kafka.rdkafka_api_keys and OffsetFetchRequest[0].API_KEY not in kafka.rdkafka_api_keys
+
+
+@pytest.mark.bug(538)
+@pytest.mark.parametrize("uses_rdkafka", [False, True])
+def test_records_need_no_coordinator(kafka, target, tmp_path, uses_rdkafka):
+    """The source answers no FindCoordinator, and thus no later request of that connection."""
+    is_finished = threading.Event()
+    kafka.handlers[GroupCoordinatorRequest[0]] = lambda _: is_finished.wait() and (0, *kafka.broker)
+    options = use_rdkafka_groups(kafka, tmp_path) if uses_rdkafka else []
+    try:
+        run_mirror(kafka, target, "--skip-groups", "--timeout=10s", *options)
+    finally:
+        is_finished.set()
+    assert len(read_values(target)) == 5
+
+
+@pytest.mark.bug(265)
+def test_listing_of_librdkafka_needs_confirmation(kafka, target, tmp_path):
+    options = use_rdkafka_groups(kafka, tmp_path)
+    assert "only librdkafka supports ssl.cipher.suites" in get_refusal(kafka, target, *options)
+    run_mirror(kafka, target, *options, "--listed-groups")
+    assert read_commits(target, "billing") == {0: 3}
+
+
+@pytest.mark.bug(245)
+def test_metadata_with_nul_is_copied_or_reported(kafka, target, tmp_path):
+    kafka.commit_metadata = "a\0b"
+    run_mirror(kafka, target)
+    assert read_commit_metadata(target, "billing") == {"a\0b"}
+    kafka.commits = {"audit": {0: 1}}
+    assert "metadata that contains U+0000" in get_refusal(
+        kafka, target, *use_rdkafka_groups(kafka, tmp_path), "--group=audit")
+    assert not read_commits(target, "audit")

@@ -1,0 +1,89 @@
+"""The copy of a topic retains and accepts what its source does."""
+
+import confluent_kafka
+import pytest
+from kafka.protocol.fetch import FetchRequest
+
+from harness.commands import wait_until
+from harness.mirroring import TOPIC, Follower, get_refusal, make_lines, run_mirror
+from harness.mock_kafka import MockLog
+
+CODECS = ["none", "gzip", "snappy", "lz4", "zstd"]
+ATTRIBUTES_POSITION = 22
+LIMIT = {"retention.bytes": "4MiB"}
+
+
+def get_settings(cluster):
+    return cluster.query_admin("topic", "describe", TOPIC)["effective_config"]
+
+
+def read_codec(client, offset):
+    response = client.call_api(FetchRequest[10](-1, 0, 1, 1, 0, 0, -1,
+                                                [(TOPIC, [(0, -1, offset, -1, 1)])], []))
+    batch = response.topics[0][1][0][-1]
+    return CODECS[batch[ATTRIBUTES_POSITION] & 7] if batch else None
+
+
+@pytest.mark.bug(1201)
+@pytest.mark.parametrize("policy, expected_limits", [
+    ("", ("-1", "-1")), (None, ("-1", "-1")), ("compact", ("-1", "-1")),
+    ("delete", ("3000", "5000")), ("compact,delete", ("3000", "5000"))])
+def test_retention_is_copied_only_with_the_delete_policy(kafka, target, policy, expected_limits):
+    kafka.topics[TOPIC] = [MockLog()]
+    kafka.settings = {"cleanup.policy": policy, "retention.ms": "3000", "retention.bytes": "5000"}
+    run_mirror(kafka, target, "--renumber")
+    settings = get_settings(target)
+    assert (settings["retention.ms"], settings["retention.bytes"]) == expected_limits
+
+
+@pytest.mark.bug(1202)
+@pytest.mark.parametrize("settings, producer_codec, options, expected_codec", [
+    ({"compression.type": "zstd", **LIMIT}, "none", [], "zstd"),
+    ({"compression.type": "lz4"}, "none", [], "lz4"),
+    ({"compression.type": "uncompressed", **LIMIT}, "gzip", [], "none"),
+    (LIMIT, "zstd", [], "zstd"),
+    (LIMIT, "lz4", [], "gzip"),
+    ({}, "lz4", ["--config=retention.bytes=4MiB"], "gzip"),
+    ({}, "zstd", [], "none"),
+    ({"compression.type": "zstd", **LIMIT}, "none", ["--compression=snappy"], "snappy")])
+def test_codec_keeps_the_copy_within_retention(source, target, connect_client, settings,
+                                               producer_codec, options, expected_codec):
+    source.create_topic(TOPIC, 1, 1, settings)
+    producer = confluent_kafka.Producer({"bootstrap.servers": source.bootstrap,
+                                         "compression.type": producer_codec})
+    producer.produce(TOPIC, b"value" * 1000)
+    assert producer.flush(60) == 0
+    run_mirror(source, target, *options)
+    assert read_codec(connect_client(target, 1), 0) == expected_codec
+
+
+@pytest.mark.bug(1202)
+def test_following_mirror_compresses_once_the_source_gets_a_limit(source, target, connect_client):
+    source.create_topic(TOPIC, 1, 1)
+    with Follower(source, target) as follower:
+        follower.wait_for_report(lambda report: report["lag"] == 0)
+        source.run_admin("topic", "alter", TOPIC, "--config=retention.bytes=4MiB", "--force")
+        wait_until(lambda: get_settings(target)["retention.bytes"] != "-1", "the limit")
+        source.produce_lines(TOPIC, make_lines("value", 100))
+        client = connect_client(target, 1)
+        assert wait_until(lambda: read_codec(client, 0), "the copy") == "gzip"
+
+
+@pytest.mark.bug(5201)
+def test_unsupported_broker_defaults_are_named(kafka, target):
+    kafka.topics[TOPIC] = [MockLog()]
+    kafka.settings = {"max.message.bytes": "104857600", "segment.bytes": "2000000000",
+                      "vendor.tier": "hot"}
+    kafka.default_keys = set(kafka.settings)
+    notices = run_mirror(kafka, target).stderr
+    assert "max.message.bytes=104857600" in notices and "segment.bytes" in notices
+    assert "vendor.tier" not in notices
+    assert get_settings(target)["max.message.bytes"] == "8388608"
+
+
+@pytest.mark.bug(2202)
+def test_config_option_is_applied_or_refused(kafka, target):
+    kafka.topics[TOPIC] = [MockLog()]
+    assert "two values" in get_refusal(kafka, target, "--config=segment.ms=1000",
+                                       "--config=segment.ms=2000")
+    assert "min.insync.replicas" in get_refusal(kafka, target, "--config=min.insync.replicas=3")
