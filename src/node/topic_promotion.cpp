@@ -7,7 +7,7 @@
 namespace vrlog::node {
 namespace {
 
-using control::Json;
+using Json = nlohmann::json;
 
 // Returns why a promotion of topic would lose records, or an empty string.
 std::string find_loss_reason(const control::Topic& topic, const kafka::OffsetsResponse& progress,

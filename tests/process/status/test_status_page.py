@@ -76,6 +76,17 @@ def test_page_works_over_tls_and_reports_a_hung_node(start_cluster, tmp_path):
         assert re.fullmatch(r"updated \d+ s ago", browser.get_text("#age"))
 
 
+def test_page_of_a_dead_node_links_to_the_others(cluster, tmp_path):
+    with Browser(tmp_path) as browser:
+        browser.open_tab(f"http://{cluster.get_admin_address(2)}/")
+        browser.wait_for_text("#verdict", "Healthy")
+        cluster.run_dev("kill", 2)
+        browser.wait_for_text("#verdict", f"Node 2 at {cluster.get_admin_address(2)} reports no")
+        browser.wait_for_text("#verdict", "Open the page of node 1, node 3")
+        browser.open_tab(browser.evaluate_script("document.querySelector('#verdict a').href"))
+        browser.wait_for_text("#verdict", "node 2 is down")
+
+
 def test_foreign_page_cannot_call_an_operation(cluster, tmp_path):
     path = tmp_path / "foreign.html"
     path.write_text("""<body><script type="module">

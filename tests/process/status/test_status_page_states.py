@@ -2,6 +2,7 @@
 
 import functools
 import json
+import re
 import shutil
 import threading
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
@@ -46,7 +47,7 @@ class MockAdmin:
             unhealthy_groups=[], unhealthy_group_count=0, unavailable_group_count=0,
             moving_group_count=0, builds=[dict(OLD_BUILD, node_count=30)])
         self.upgrade = dict(groups_by_format=[], blocked_builds=[], permit_holders=[],
-                            waiting_nodes=[], builds=self.cluster["builds"])
+                            waiting_nodes=[], finalize_blockers=[], builds=self.cluster["builds"])
         self.top = dict(topics=[], groups=[], missing_nodes=[], is_lag_complete=True)
 
     def publish_status(self):
@@ -171,3 +172,75 @@ def test_page_that_opens_during_a_roll_shows_no_false_drop(admin, browser):
     points = browser.evaluate_script(
         "document.querySelector('#throughput polyline').getAttribute('points')")
     assert {point.split(",")[1] for point in points.split()} == {"0"}, "a point is below the peak"
+
+
+def test_load_that_moves_in_a_roll_counts_once(admin, browser):
+    browser.open_tab(admin.url)
+    browser.wait_for_text("#throughput .value", "30,000")
+    for restarted, successor in zip(admin.nodes[:10], admin.nodes[10:20]):
+        restarted.update(has_permit=True, records_per_second=0)
+        successor.update(records_per_second=2000)
+    admin.upgrade.update(permit_holders=list(range(1, 11)))
+    admin.publish_status()
+    browser.wait_for_text("#throughput", "estimated for 10 of 30 nodes")
+    assert browser.get_text("#throughput .value") == "30,000"
+    admin.nodes[10]["records_per_second"] = 3000
+    admin.publish_status()
+    browser.wait_for_text("#throughput", "peak 31,000 (estimated)")
+
+
+@pytest.mark.parametrize("changes, expected_text", [
+    (dict(can_finalize=True), "Format 8 can be finalized"),
+    (dict(finalize_blockers=["node 3 is down"]), "Format 8 cannot be finalized: node 3 is down"),
+    (dict(is_format_change_pending=True), "A finalize or revert is in progress")])
+def test_state_of_the_finalize_is_shown(admin, browser, changes, expected_text):
+    admin.upgrade.update(changes, max_common_format_version=8)
+    admin.publish_status()
+    browser.open_tab(admin.url)
+    browser.wait_for_text("#roll", expected_text)
+
+
+def test_impaired_node_is_marked(admin, browser):
+    admin.nodes[8].update(has_append_problem=True, problems=["it refuses connections"])
+    admin.publish_status()
+    browser.open_tab(admin.url)
+    browser.wait_for_text("#racks .impaired", "9")
+    browser.evaluate_script("document.querySelector('#racks .impaired').click()")
+    browser.wait_for_text("#node-details", "Node 9: up, impaired\nit refuses connections")
+
+
+@pytest.mark.parametrize("width", [390, 1280])
+@pytest.mark.parametrize("name_length", [51, 249])
+def test_long_topic_name_wraps(admin, browser, width, name_length):
+    admin.fail_two_racks(has_control_quorum=True)
+    admin.cluster["unhealthy_groups"][0]["topic"] = "t" * name_length
+    admin.publish_status()
+    browser.open_tab(admin.url, width)
+    browser.wait_for_text("#unhealthy", "t" * name_length)
+    assert browser.evaluate_script("""[...document.querySelectorAll("html, #unhealthy")]
+        .every((element) => element.scrollWidth <= element.clientWidth)""")
+
+
+@pytest.mark.parametrize("scheme", ["light", "dark"])
+def test_states_have_different_colors(admin, browser, scheme):
+    def get_background(selector):
+        return browser.evaluate_script(
+            f"getComputedStyle(document.querySelector({selector!r})).backgroundColor")
+
+    admin.fail_two_racks(has_control_quorum=True)
+    admin.cluster["unhealthy_groups"][-1]["health"] = "degraded"
+    admin.nodes[6]["liveness"] = "unknown"
+    # One build for each color of the palette.
+    for index, node in enumerate(admin.nodes[:6]):
+        node["build_id"] = str(index)
+        admin.cluster["builds"].insert(index, dict(OLD_BUILD, build_id=str(index), node_count=1))
+    admin.publish_status()
+    browser.open_tab(admin.url)
+    browser.call_method("Emulation.setEmulatedMedia",
+                        features=[dict(name="prefers-color-scheme", value=scheme)])
+    browser.wait_for_text("#unhealthy", "degraded")
+    assert get_background("tr.unavailable") != get_background("tr.degraded")
+    assert get_background("#racks .unknown") == "rgba(0, 0, 0, 0)"
+    for node_id in range(1, 7):
+        channels = list(map(int, re.findall(r"\d+", get_background(f".node[data-key='{node_id}']"))))
+        assert max(channels) - min(channels) > 60, f"node {node_id} is grey: {channels}"

@@ -5,10 +5,13 @@ const POLL_INTERVAL_MS = 2000;
 const TOP_INTERVAL_MS = 5000;
 const REQUEST_TIMEOUT_MS = 10000;
 const HISTORY_LENGTH = 90;
+const MAX_LINK_COUNT = 5;
+const MAX_BLOCKER_COUNT = 3;
 const MAX_DATA_AGE_MS = 4000;
 // A restarted node reports a rate of 0 for 2 s, and that of a partial interval for 2 s more.
 const MAX_RATE_AGE_MS = 7000;
-const PALETTE = ["#2563b8", "#0b7f7a", "#8347b5", "#7a6520", "#b03a80", "#55606e"];
+// None is grey, which stands for an unknown state.
+const PALETTE = ["#2563b8", "#0b7f7a", "#8347b5", "#7a6520", "#b03a80", "#4d7c0f"];
 const [GOOD, WARNING, BAD] = ["var(--good)", "var(--warning)", "var(--bad)"];
 
 const samples = [];
@@ -20,6 +23,8 @@ let rollOpeningTime = null;
 let snapshot = null;
 let requestError = null;
 let selectedNodeId = null;
+// That of the node that serves this page.
+let servingNodeId = null;
 
 function createElement(tag, className, ...children) {
   const element = document.createElement(tag);
@@ -114,8 +119,10 @@ function createBar(parts) {
   return bar.hasChildNodes() ? [bar, legend] : [];
 }
 
+// A line is a string or an element.
 function createList(lines) {
-  return createElement("ul", "", ...lines.map((line) => setKey(createElement("li", "", line), line)));
+  return createElement("ul", "",
+    ...lines.map((line) => setKey(createElement("li", "", line), line.textContent ?? line)));
 }
 
 function createRow(tag, cells) {
@@ -145,6 +152,18 @@ function showSummary(cluster) {
     [...cluster.restart_blockers, ...cluster.warnings]);
 }
 
+// Returns a line of links to the pages of other nodes that were up, from different racks first.
+function listOtherPages({ nodes }) {
+  const others = nodes.filter((node) => node.liveness === "up" && node.node_id !== servingNodeId);
+  const firstInRacks = [...Map.groupBy(others, (node) => node.rack).values()].map(([node]) => node);
+  const links = [...new Set([...firstInRacks, ...others])].slice(0, MAX_LINK_COUNT).flatMap((node) => {
+    const link = createElement("a", "", `node ${node.node_id}`);
+    link.setAttribute("href", `${location.protocol}//${node.admin_address}/`);
+    return [", ", link];
+  });
+  return links.length > 0 ? [createElement("span", "", "Open the page of ", ...links.slice(1))] : [];
+}
+
 // Runs on its own timer, because a request to a hung node ends only after REQUEST_TIMEOUT_MS.
 function showFreshness() {
   const age = performance.now() - (snapshot?.time ?? 0);
@@ -153,9 +172,10 @@ function showFreshness() {
   if (snapshot) replaceContent("age", `updated ${ageText} ago`);
   document.querySelector("main").classList.toggle("stale", isStale);
   if (isStale) {
-    showVerdict(BAD, "This node reports no status.", [
+    const name = servingNodeId === null ? location.host : `Node ${servingNodeId} at ${location.host}`;
+    showVerdict(BAD, `${name} reports no status.`, [
       requestError?.message ?? "The request has no response yet.",
-      ...(snapshot ? [`The data below is ${ageText} old.`] : [])]);
+      ...(snapshot ? [`The data below is ${ageText} old.`, ...listOtherPages(snapshot.cluster)] : [])]);
   } else if (snapshot) {
     showSummary(snapshot.cluster);
   }
@@ -179,6 +199,15 @@ function listReasons(nodes) {
     `${formatNodes(members.map((node) => node.node_id))}: ${reason}`);
 }
 
+function describeFormatChange(upgrade) {
+  const { max_common_format_version: version, finalize_blockers: blockers } = upgrade;
+  if (upgrade.is_format_change_pending) return ["A finalize or revert is in progress"];
+  if (upgrade.can_finalize) return [`Format ${version} can be finalized`];
+  // While a node runs an older release, the bar of the builds shows what is left.
+  if (upgrade.builds.some((build) => build.max_format_version > version)) return [];
+  return blockers.slice(0, MAX_BLOCKER_COUNT).map((blocker) => `Format ${version} cannot be finalized: ${blocker}`);
+}
+
 function showRoll(cluster, upgrade) {
   const lines = upgrade.blocked_builds.map((build) => `Blocked build: ${build.reason}`);
   if (upgrade.is_paused) lines.push(`Paused: ${upgrade.pause_reason}`);
@@ -186,7 +215,7 @@ function showRoll(cluster, upgrade) {
   if (upgrade.waiting_nodes.length > 0) lines.push(`${upgrade.waiting_nodes.length} waiting, listed below`);
   replaceContent("waiting", createElement("h2", "", "Waiting for a restart permit"),
     createList(listReasons(upgrade.waiting_nodes))).hidden = upgrade.waiting_nodes.length === 0;
-  if (upgrade.can_finalize) lines.push(`Format ${upgrade.max_common_format_version} can be finalized`);
+  lines.push(...describeFormatChange(upgrade));
   const parts = cluster.builds.map((build) =>
     [build.node_count, `on ${formatBuild(build)}`, getBuildColor(build)]);
   replaceContent("roll", ...createBar(parts),
@@ -195,7 +224,7 @@ function showRoll(cluster, upgrade) {
 
 function getNodeState(node) {
   if (node.liveness !== "up") return node.liveness;
-  if (node.is_disk_full) return "full";
+  if (node.is_disk_full || node.has_append_problem) return "impaired";
   if (node.has_permit || node.is_draining || node.state !== "active") return "restarting";
   return node.lagging_replica_count > 0 ? "lagging" : "up";
 }
@@ -213,7 +242,7 @@ function showNodeDetails(node) {
     return;
   }
   const states = [node.liveness, node.state !== "active" && node.state, node.is_draining && "draining",
-    node.has_permit && "holds a restart permit", node.is_disk_full && "disk full"];
+    node.has_permit && "holds a restart permit", node.is_disk_full ? "disk full" : node.has_append_problem && "impaired"];
   replaceContent("node-details",
     createElement("strong", "", `Node ${node.node_id}: ${states.filter(Boolean).join(", ")}`),
     createList([
@@ -244,8 +273,11 @@ function showNodes(cluster) {
 }
 
 function showUnhealthyGroups({ unhealthy_groups: groups, unhealthy_group_count: count }) {
-  const rows = groups.map(({ topic, partition, health, replicas, reason }) => setKey(
-    createRow("td", [topic, partition, health, replicas.join(", "), reason]), `${topic}/${partition}`));
+  const rows = groups.map(({ topic, partition, health, replicas, reason }) => {
+    const row = createRow("td", [topic, partition, health, replicas.join(", "), reason]);
+    row.className = health;
+    return setKey(row, `${topic}/${partition}`);
+  });
   const header = createRow("th", ["Topic", "Partition", "Health", "Nodes", "Reason"]);
   replaceContent("unhealthy",
     createElement("h2", "", `Unhealthy groups: ${rows.length} of ${formatCount(count)} shown`),
@@ -264,37 +296,45 @@ function showChart(id, values, formatValue, caption) {
     createElement("p", "legend", `peak ${formatValue(peak)} ${caption}`));
 }
 
-// Returns { rate, isEstimated }. While a node or the control primary restarts, the node counts at
-// no less than its previous rate. A down node's last report does not count.
+// Returns { rate, maxRate }, where rate is the node's report. While a node or the control primary
+// restarts, maxRate is no less than its previous rate. A down node's last report does not count.
 function estimateRate(node, time) {
   const rate = node.liveness === "up" ? node.records_per_second : 0;
   const previous = measuredRates.get(node.node_id);
-  const isRestarting = node.liveness === "unknown" ||
-    (node.liveness === "up" && (node.has_permit || node.build_id !== previous?.buildId));
+  const isRestarting = node.liveness === "unknown" || node.has_permit ||
+    (node.liveness === "up" && node.build_id !== previous?.buildId);
   if (isRestarting && previous && rate < previous.rate && time - previous.time < MAX_RATE_AGE_MS) {
-    return { rate: previous.rate, isEstimated: true };
+    return { rate, maxRate: previous.rate };
   }
   measuredRates.set(node.node_id, { rate, time, buildId: node.build_id });
-  return { rate, isEstimated: false };
+  return { rate, maxRate: rate };
 }
 
 function showLoad({ nodes }, upgrade, time) {
-  if (samples.length === 0 && upgrade.permit_holders.length > 0) rollOpeningTime = time;
+  const isRolling = upgrade.permit_holders.length > 0;
+  if (samples.length === 0 && isRolling) rollOpeningTime = time;
   const isRateKnown = rollOpeningTime === null || time - rollOpeningTime >= MAX_RATE_AGE_MS;
   const rates = nodes.map((node) => estimateRate(node, time));
+  const sumField = (name) => rates.reduce((sum, entry) => sum + entry[name], 0);
+  // A restarted node's load may have moved to a node that reports it too, so the estimate never
+  // raises the total above its previous value.
+  const total = Math.max(sumField("rate"), Math.min(sumField("maxRate"), samples.at(-1)?.rate ?? Infinity));
+  const estimatedCount = rates.filter(({ rate, maxRate }) => rate < maxRate).length;
   const liveNodes = nodes.filter((node) => node.liveness === "up");
   samples.push({
     time,
-    rate: isRateKnown ? rates.reduce((sum, { rate }) => sum + rate, 0) : null,
+    rate: isRateKnown ? total : null,
+    isEstimated: isRolling || estimatedCount > 0,
     latency: Math.max(0, ...liveNodes.map((node) => node.append_p99_us)),
   });
-  const estimatedCount = rates.filter(({ isEstimated }) => isEstimated).length;
   const note = estimatedCount > 0 ? `; estimated for ${estimatedCount} of ${nodes.length} nodes` : "";
   samples.splice(0, samples.length - HISTORY_LENGTH);
   const period = `in the last ${formatCount((samples.at(-1).time - samples[0].time) / 1000)} s`;
   if (isRateKnown) {
     const knownRates = samples.map(({ rate }) => rate).filter((rate) => rate !== null);
-    showChart("throughput", knownRates, formatCount, period + note);
+    const peak = Math.max(...knownRates);
+    const isPeakMeasured = samples.some(({ rate, isEstimated }) => rate === peak && !isEstimated);
+    showChart("throughput", knownRates, formatCount, (isPeakMeasured ? "" : "(estimated) ") + period + note);
   } else {
     replaceContent("throughput", createElement("p", "legend", "Measuring: nodes are restarting."));
   }
@@ -324,7 +364,9 @@ function showTop({ topics, groups, missing_nodes: missingNodes, is_lag_complete:
 
 async function fetchStatus(operation) {
   const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
-  const response = await fetch(`v1/${operation}`, { signal });
+  const response = await fetch(`v1/${operation}`, { signal }).catch(() => {
+    throw new Error("It is down, restarting or unreachable.");
+  });
   const body = await response.json();
   if (!response.ok) throw new Error(body.error.message);
   return body;
@@ -359,6 +401,8 @@ async function refreshTop() {
   setTimeout(() => requestAnimationFrame(refreshTop), TOP_INTERVAL_MS);
 }
 
+// The page's address can be that of a proxy. A failure leaves the node without a name.
+fetchStatus("node.status").then((node) => { servingNodeId = node.node_id; }, () => {});
 document.getElementById("racks").addEventListener("click", selectNode);
 setInterval(showFreshness, 250);
 refreshPage();
