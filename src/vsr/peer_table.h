@@ -39,6 +39,8 @@ struct Peer {
   bool has_reported_view = false;
   // This boot of the peer has committed an entry that contradicts one committed here.
   bool has_forked = false;
+  // This boot of the peer has had VoteScope::kMajority, so its disk is not what lowers its scope.
+  bool was_fresh = false;
   Op commit;
   // The last commit point of the peer for which this replica gave up leading.
   format::EntryId deposing_commit;

@@ -5,6 +5,28 @@
 #include "vsr/wait_reasons.h"
 
 namespace vrlog::vsr {
+namespace {
+
+bool has_strict_scope(const Peer& peer) {
+  return peer.is_connected_member() && peer.heartbeat.vote_scope == VoteScope::kStrictQuorum;
+}
+
+// In a group of five, a fresh member lowers its scope until a third member has seen its vote.
+bool can_lack_observer(const Peer& peer, const format::Membership& membership) {
+  return peer.was_fresh && membership.members.size() > membership.get_majority_size() + 1;
+}
+
+std::vector<NodeId> list_unobserved_voters(const PeerTable& peers,
+                                           const format::Membership& membership) {
+  std::vector<NodeId> nodes;
+  for (const Peer& peer : peers) {
+    if (has_strict_scope(peer) && can_lack_observer(peer, membership)) nodes.push_back(peer.node);
+  }
+  std::ranges::sort(nodes);
+  return nodes;
+}
+
+}  // namespace
 
 NodeId Replica::get_primary() const {
   return suspects_primary() ? NodeId{} : get_view_primary().node;
@@ -65,7 +87,7 @@ std::vector<NodeId> Replica::list_unproven_nodes() const {
   std::vector<NodeId> nodes;
   if (is_unproven) nodes.push_back(identity_.node);
   for (const Peer& peer : peers_) {
-    if (peer.is_connected_member() && peer.heartbeat.vote_scope == VoteScope::kStrictQuorum) {
+    if (has_strict_scope(peer) && !can_lack_observer(peer, membership_)) {
       nodes.push_back(peer.node);
     }
   }
@@ -140,6 +162,13 @@ std::string Replica::describe_wait() const {
         "the disks of nodes [{}] may be old copies: it needs one more intact member, or `vrlog "
         "node "
         "attest-disk` if they were not restored",
+        fmt::join(nodes, ", "));
+  }
+  if (const std::vector<NodeId> nodes = list_unobserved_voters(peers_, membership_);
+      !nodes.empty()) {
+    return fmt::format(
+        "the members on nodes [{}] reach no other member than this one, so their votes do not "
+        "count: it needs a link between two of them, or one more member",
         fmt::join(nodes, ", "));
   }
   if (is_primary()) return "a majority has not acknowledged its view";

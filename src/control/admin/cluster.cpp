@@ -65,6 +65,23 @@ void add_sealed_partitions(const ClusterMetadata& metadata, std::vector<std::str
                                  groups[0].partition));
 }
 
+bool has_needed_replica(const ClusterView& view, NodeId node) {
+  return std::ranges::any_of(view.list_groups(node),
+                             [&](GroupId group) { return is_in_service(view, group); });
+}
+
+void add_finalize_advice(const ClusterView& view, std::vector<std::string>& warnings) {
+  const FormatVersion common = get_common_versions(view).max;
+  if (common <= get_active_versions(view.get_metadata()).min) return;
+  std::string advice = "run `vrlog upgrade finalize` before the next release";
+  if (const std::vector<std::string> blockers = list_finalize_blockers(view, common);
+      !blockers.empty())
+    advice = "`vrlog upgrade finalize` is blocked: " + blockers.front();
+  if (view.get_metadata().formats.pending_finalize) advice = "a finalize is in progress";
+  warnings.push_back(fmt::format("all nodes support format version {}, which is not finalized; {}",
+                                 common, advice));
+}
+
 std::vector<std::string> list_warnings(const ClusterView& view) {
   const ClusterMetadata& metadata = view.get_metadata();
   std::vector<std::string> warnings;
@@ -72,13 +89,13 @@ std::vector<std::string> list_warnings(const ClusterView& view) {
     for (const auto& [problem, description] : list_node_problems(view, node->id))
       warnings.push_back(fmt::format("node {}: {}", node->id, description));
   }
-  if (const FormatVersion common = get_common_versions(view).max;
-      common > get_active_versions(metadata).min) {
-    warnings.push_back(
-        fmt::format("all nodes support format version {}, which is not finalized; run `vrlog "
-                    "upgrade finalize` before the next release",
-                    common));
+  for (const NodeId node : view.get_down_nodes()) {
+    if (metadata.find_node(node)->state != NodeState::kDecommissioned &&
+        !has_needed_replica(view, node))
+      warnings.push_back(
+          fmt::format("node {} is down and has no replica; start or decommission it", node));
   }
+  add_finalize_advice(view, warnings);
   if (!metadata.roll.pause_reason.empty())
     warnings.push_back("the roll is paused: " + metadata.roll.pause_reason);
   for (const auto& [build_id, reason] : metadata.roll.blocked_builds) {
@@ -130,6 +147,8 @@ void add_node_status(const ClusterView& view, Json& status, std::vector<std::str
       permit_holders.push_back(node->id);
     }
   }
+  status["live_node_count"] = nodes.size() - down_nodes.size() - unknown_nodes.size();
+  std::erase_if(down_nodes, [&](NodeId node) { return !has_needed_replica(view, node); });
   add_node_blocker(down_nodes, "is down", "are down", blockers);
   add_node_blocker(unknown_nodes, "has not reported", "have not reported", blockers);
   add_node_blocker(permit_holders, "holds a restart permit", "hold restart permits", blockers);
@@ -137,7 +156,6 @@ void add_node_status(const ClusterView& view, Json& status, std::vector<std::str
                    "have problems that can fail appends", blockers);
   status["impaired_node_count"] = impaired_nodes.size();
   status["node_count"] = nodes.size();
-  status["live_node_count"] = nodes.size() - down_nodes.size() - unknown_nodes.size();
   status["nodes"] = std::move(nodes);
 }
 
