@@ -31,6 +31,7 @@ enum class NodeProblem : std::uint8_t {
   kLowDiskSpace = 135,
   kDiskFailure = 139,
   kSlow = 140,
+  kWitness = 141,
 };
 
 inline constexpr auto kNodeProblemNames = std::to_array<std::pair<NodeProblem, const char*>>({
@@ -51,6 +52,7 @@ inline constexpr auto kNodeProblemNames = std::to_array<std::pair<NodeProblem, c
     {NodeProblem::kLowDiskSpace, "low_disk_space"},
     {NodeProblem::kDiskFailure, "disk_failure"},
     {NodeProblem::kSlow, "slow"},
+    {NodeProblem::kWitness, "witness"},
 });
 
 using NodeProblems = std::map<NodeProblem, std::string>;

@@ -42,6 +42,9 @@ void add_disk_problems(const NodeOptions& options, replica::ReplicaSet& set,
         " is nearly full, so deleting its topics or shortening their retention cannot be undone";
     if (has_several_disks) add_low_space_keys(set, result.low_space_keys);
   }
+  if (const std::string& failure = context.store.get_witness().get_failure(); !failure.empty())
+    problems[NodeProblem::kWitness] =
+        "it has no witness, so each restart counts as a reboot: " + failure;
   if (context.store.has_write_older_than(context.loop.get_monotonic_time() - kMaxWriteDuration)) {
     problems[NodeProblem::kDiskStall] = fmt::format(
         "{} has not completed within {} s",

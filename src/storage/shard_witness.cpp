@@ -207,6 +207,7 @@ void ShardWitness::disable_witness(const Error& error) {
               "a restart of this process counts as a reboot of its machine");
   if (is_available()) words_[kLayoutWord] = 0;
   words_ = {};
+  failure_ = error.message;
   region_.reset();
 }
 

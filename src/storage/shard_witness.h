@@ -76,6 +76,8 @@ class ShardWitness {
                std::uint32_t shard_index);
 
   bool is_available() const { return !words_.empty(); }
+  // Returns why the memory could not be used, or an empty string.
+  const std::string& get_failure() const { return failure_; }
   // format_floor is that of the node record, and decides which releases can open the files.
   // is_handed_over says that the process which last updated the witness has just released them.
   WitnessVerdict compare_positions(const ShardPositions& files, FormatVersion format_floor,
@@ -118,6 +120,7 @@ class ShardWitness {
 
   std::unique_ptr<io::VolatileRegion> region_;
   std::span<std::uint64_t> words_;
+  std::string failure_;
 };
 
 }  // namespace vrlog::storage

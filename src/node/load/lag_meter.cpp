@@ -72,7 +72,7 @@ struct LagMeter::Measurement {
     return partitions;
   }
 
-  // The lag of a partition without a commit is its count of retained records, as in `group list`.
+  // A partition lags by the retained records after its commit, if it has one, as in `group list`.
   GroupLags compute_lags() const {
     GroupLags lags;
     visit_groups([&](const std::string& group_id, const kafka::GroupContent& content,
@@ -86,9 +86,9 @@ struct LagMeter::Measurement {
           lags.is_complete &= range != ranges.end();
           if (range == ranges.end()) continue;
           const auto commit = content.offsets.find(partition);
-          const Offset position = commit == content.offsets.end() || commit->second.offset < 0
-                                      ? range->second.start_offset
-                                      : Offset{commit->second.offset};
+          Offset position = range->second.start_offset;
+          if (commit != content.offsets.end())
+            position = std::max(position, Offset{commit->second.offset});
           group.lag += std::max<std::int64_t>(range->second.end_offset - position, 0);
         }
       }
