@@ -44,6 +44,15 @@ Result<Json> alter_topic(AdminCall& call) {
   return change_topic(call);
 }
 
+Result<Json> promote_topic(AdminCall& call) {
+  Result<Json> response = call_once(call);
+  // A node of release 1.5.0 lacks this argument, and checks no lag.
+  if (!response && response.error().code == ErrorCode::kInvalidArgument &&
+      call.request.erase("force") > 0)
+    response = call_once(call);
+  return poll_until_complete(call, TRY(std::move(response)));
+}
+
 // Rounds milliseconds to the nearest second, minute or hour.
 std::string format_delay(const Json& milliseconds) {
   const Duration delay = milliseconds.get<std::int64_t>() * 1ms;
@@ -60,9 +69,8 @@ void print_deleted_topics(Json topics) {
 void print_deletion(const Json& topic) {
   if (topic.value("purge_delay_ms", Json(0)) == 0)
     return make_line_printer("Deleted topic {name}. It cannot be restored.")(topic);
-  make_line_printer(
-      "Deleted topic {name}. For " + format_delay(topic.at("purge_delay_ms")) +
-      ", `vrlog topic undelete {name}` restores it with its {stored_bytes} of records.")(topic);
+  make_line_printer("Deleted topic {name}. For " + format_delay(topic.at("purge_delay_ms")) +
+                    ", `vrlog topic undelete {name}` restores it with its records.")(topic);
 }
 
 void print_topics(const Json& result) {
@@ -167,9 +175,12 @@ Command make_topic_command() {
         print_topic, change_topic},
        {"topic.promote",
         "Let producers append to a mirror target, and end its mirroring.",
-        {name},
+        {name,
+         {"force",
+          {"--force", "Accept the loss of the records that the mirror has not copied.",
+           ValueType::kFlag}}},
         make_line_printer("Topic {name} accepts producers."),
-        call_until_complete},
+        promote_topic},
        {"topic.demote",
         "Make a topic a mirror target, which refuses producers.",
         {name},

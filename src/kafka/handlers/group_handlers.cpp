@@ -44,8 +44,7 @@ tl::expected<GroupId, KafkaError> locate_group(const Call& call, Right right,
   if (group_id.size() > kMaxGroupIdSize) return tl::unexpected(kInvalidGroupId);
   const std::uint32_t partition_count = call.context.backend.get_coordinator_partition_count();
   if (partition_count == 0) return tl::unexpected(kCoordinatorNotAvailable);
-  const std::uint32_t partition = compute_checksum(to_bytes(group_id)).value % partition_count;
-  return GroupId{kConsumerGroupTopic, partition};
+  return get_coordinator_partition(group_id, partition_count);
 }
 
 // Passes the coordinator's response to on_response, or one that has only an error.

@@ -43,7 +43,7 @@ def test_promoted_suspended_topic_has_no_lag(start_cluster):
         source.run_dev("kill", 3)
         follower.wait_for_report(
             lambda report: 'topic "other" has an unavailable' in (report["problem"] or ""))
-        target.run_admin("topic", "promote", "other")
+        target.run_admin("topic", "promote", "other", "--force")
         assert any("is promoted" in line for line in follower.stderr)
         source.produce_lines("other", ["late"], "--partition=0")
         source.produce_lines(TOPIC, ["c"])

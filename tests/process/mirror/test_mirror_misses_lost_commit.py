@@ -63,7 +63,7 @@ def test_reset_after_promotion_is_kept(start_cluster, connect_client):
         wait_until(lambda: target_client.fetch_committed_offset("billing") == (0, 21),
                    "the start of a pass over the groups")
         follower.send_signal(signal.SIGSTOP)
-        target.run_admin("topic", "promote", TOPIC)
+        target.run_admin("topic", "promote", TOPIC, "--force")
         target.run_client("group", "reset", "tracking", "--topic", TOPIC, "--to", "earliest")
         follower.send_signal(signal.SIGCONT)
         assert follower.wait(60) == 0

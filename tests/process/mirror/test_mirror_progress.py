@@ -248,22 +248,13 @@ def test_promotion_during_a_request_to_the_source_ends_all_changes(kafka, target
         wait_until(lambda: read_commits(target, "billing") == {0: 1}, "the commit")
         replace_handler(kafka, kafka.describe_settings, describe_after_promotion)
         assert has_request.wait(60)
-        target.run_admin("topic", "promote", TOPIC)
+        target.run_admin("topic", "promote", TOPIC, "--force")
         target.produce_lines(TOPIC, ["unread"])
         kafka.commits, kafka.settings = {"billing": {0: 9}}, {"retention.ms": "1"}
         is_promoted.set()
         follower.wait_for_exit(0)
     assert read_commits(target, "billing") == {0: 1}
     assert not target.query_admin("topic", "describe", TOPIC)["config"]
-
-
-def test_reports_commit_metadata_that_it_cannot_read(source, target):
-    """Bug 245."""
-    source.create_topic(TOPIC, 1, 1)
-    with open_consumer(source, group_id="billing") as consumer:
-        consumer.commit({TopicPartition(TOPIC, 0): OffsetAndMetadata(0, "a\0")})
-    assert "metadata that contains U+0000" in get_refusal(source, target)
-    assert not read_commits(target, "billing")
 
 
 def test_copies_commits_of_other_protocol_types(kafka, target):

@@ -3,7 +3,7 @@
 import pytest
 
 from harness.commands import wait_until
-from harness.mirroring import TOPIC, Follower, run_mirror
+from harness.mirroring import TOPIC, Follower, promote_topic, run_mirror
 
 pytestmark = pytest.mark.bug(420)
 
@@ -31,7 +31,7 @@ def test_diverged_topic(start_cluster):
     with Follower(source, target, "--topic=other") as follower:
         wait_until(lambda: target.consume_lines(TOPIC) == ["old", "new"], "the copy")
         follower.wait_for_report(lambda report: "has diverged" in (report["problem"] or ""))
-        target.run_admin("topic", "promote", TOPIC)
+        promote_topic(target)
         assert "has diverged" in follower.wait_for_exit(1)
     assert target.consume_lines("other") == ["old"]
 

@@ -15,7 +15,7 @@ def test_lag_counts_only_retained_records(start_cluster):
     cluster.run_client("group", "reset", "billing", "--create", "--topic=events", "--to=10")
     cluster.run_client("partition", "delete-records", "events", 0, "--before", 70)
     assert "30" == cluster.run_client("group", "list").stdout.split()[-1]
-    assert wait_until(lambda: cluster.query_admin("cluster", "top")["groups"], "the lag") == [
+    assert wait_until(lambda: cluster.query_admin("top")["groups"], "the lag") == [
         {"group": "billing", "lag": 30}]
 
 
