@@ -33,8 +33,9 @@ def test_commit_has_the_epoch_of_the_previous_record(source, target, connect_cli
     run_mirror(source, target)
 
     client = connect_client(target, 1)
-    batches = [call_until_accepted(client, FetchRequest[4](-1, 0, 1, 1, 0, [(TOPIC, [(0, offset, 1)])]),
-                                   1)[-1] for offset in range(RECORD_COUNT)]
+    requests = [FetchRequest[4](-1, 0, 1, 1, 0, [(TOPIC, [(0, offset, 1)])])
+                for offset in range(RECORD_COUNT)]
+    batches = [call_until_accepted(client, request, 1)[-1] for request in requests]
     epochs = [int.from_bytes(batch[EPOCH_BYTES], "big") for batch in batches]
     assert len(set(epochs)) == RECORD_COUNT
     commits = [call_until_accepted(client, CommittedOffsetRequest(f"at-{offset}", [(TOPIC, [0])]),

@@ -4,7 +4,7 @@ import threading
 
 import pytest
 from kafka.protocol.commit import GroupCoordinatorRequest, OffsetFetchRequest
-from kafka.protocol.types import Array, Int16, Int32, Int64, String
+from kafka.protocol.types import Int16, Int32, Int64, String
 
 from harness.faults.node_client import define_request
 from harness.mirroring import (TOPIC, get_refusal, read_commit_metadata, read_commits, read_values,
@@ -15,7 +15,7 @@ from harness.scenarios.restored_topics import call_until_accepted, make_topic_ar
 Latin1CommitRequest = define_request(
     8, 0, {"group": String("latin-1"),
            "topics": make_topic_array(("index", Int32), ("offset", Int64), ("metadata", String()))},
-    {"topics": Array(("name", String()), ("partitions", Array(("index", Int32), ("error", Int16))))})
+    {"topics": make_topic_array(("index", Int32), ("error", Int16))})
 
 
 @pytest.fixture

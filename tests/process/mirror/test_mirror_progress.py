@@ -13,7 +13,7 @@ from harness.mirroring import (API_VERSION, TOPIC, Follower, commit_offsets, get
                                read_values, run_mirror)
 from harness.mock_kafka import EARLIEST_TIMESTAMP, MockLog
 from harness.releases.release_binaries import PREVIOUS_FORMAT, PREVIOUS_RELEASE
-from kafka import KafkaProducer, OffsetAndMetadata, TopicPartition
+from kafka import KafkaProducer, TopicPartition
 
 
 def create_log(values):

@@ -26,7 +26,8 @@ def test_node_without_witness_has_a_problem(start_cluster, tmp_path):
     (directory := tmp_path / "witness").mkdir()
     directory.chmod(0o777)
     cluster.run_dev("start", 1, env=os.environ | {"VRLOG_WITNESS_DIRECTORY": str(directory)})
-    [warning] = wait_until(lambda: cluster.query_admin("cluster", "status")["warnings"], "a warning")
+    [warning] = wait_until(lambda: cluster.query_admin("cluster", "status")["warnings"],
+                           "a warning")
     assert "it has no witness" in warning and str(directory) in warning
 
 

@@ -242,5 +242,6 @@ def test_states_have_different_colors(admin, browser, scheme):
     assert get_background("tr.unavailable") != get_background("tr.degraded")
     assert get_background("#racks .unknown") == "rgba(0, 0, 0, 0)"
     for node_id in range(1, 7):
-        channels = list(map(int, re.findall(r"\d+", get_background(f".node[data-key='{node_id}']"))))
+        color = get_background(f".node[data-key='{node_id}']")
+        channels = list(map(int, re.findall(r"\d+", color)))
         assert max(channels) - min(channels) > 60, f"node {node_id} is grey: {channels}"
