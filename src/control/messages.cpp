@@ -29,7 +29,8 @@ Buffer encode_message(const Message& message, FormatVersion version) {
   const ReportSet* reports = find_reports(message);
   const bool has_newer_volumes = reports != nullptr && !reports->node.volumes.empty() &&
                                  !has_feature(version, Feature::kVolumePositions);
-  if (reports == nullptr || (!has_newer_volumes && std::ranges::none_of(reports->groups, has_newer_state)))
+  if (reports == nullptr ||
+      (!has_newer_volumes && std::ranges::none_of(reports->groups, has_newer_state)))
     return std::visit(encode_value, message);
   Message converted = message;
   if (has_newer_volumes) find_reports(converted)->node.volumes.clear();

@@ -107,7 +107,8 @@ void SegmentRecordStore::verify_chunk(vsr::OffsetRange range, std::size_t max_si
                            make_chunk_callback(range.start, std::move(on_done)));
 }
 
-void SegmentRecordStore::read_unadopted_batches(Offset start, Function<void(Result<Buffer>)> on_done) {
+void SegmentRecordStore::read_unadopted_batches(Offset start,
+                                                Function<void(Result<Buffer>)> on_done) {
   segments_.get_recovery().read_unadopted_batches(start, defer_callback(std::move(on_done)));
 }
 

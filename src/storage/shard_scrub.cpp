@@ -37,13 +37,11 @@ bool is_file_replaced(io::Disk& disk, const std::string& path, io::FileIdentity 
 // It also finds a WAL that was renamed, or deleted while the shard wrote nothing.
 void ShardStore::verify_wal_identity() {
   const io::FileIdentity expected{context_.record.wal_inode, context_.record.wal_birth_time_ns};
-  scrub_queue_->submit_job(
-      [path = get_wal_path(context_.path), expected](io::Disk& disk) {
-        return is_file_replaced(disk, path, expected);
-      },
-      [this](bool is_replaced) {
-        if (is_replaced) handle_lost_wal();
-      });
+  scrub_queue_->submit_job([path = get_wal_path(context_.path), expected](
+                               io::Disk& disk) { return is_file_replaced(disk, path, expected); },
+                           [this](bool is_replaced) {
+                             if (is_replaced) handle_lost_wal();
+                           });
 }
 
 // No boot reads what is written to a WAL that has lost its path, so its disk must fail. The purge

@@ -26,7 +26,8 @@ std::string describe_disk_rollback(const ClusterMetadata& metadata, const Regist
     }
   }
   if (witness == nullptr) return {};
-  if (std::string rollback = describe_volume_rollback(*witness, node.process_id, request.reports.node.volumes);
+  if (std::string rollback =
+          describe_volume_rollback(*witness, node.process_id, request.reports.node.volumes);
       !rollback.empty() || witness->disk_id != node.disk_id)
     return rollback;
   // Older formats have only the sums over the volumes.

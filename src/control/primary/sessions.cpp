@@ -144,7 +144,10 @@ bool Primary::handle_heartbeat(Sender sender, const Heartbeat& heartbeat) {
   }
   refresh_view();
   // A snapshot from before the finalize registers without volumes. Its next Register has them.
-  if (!describe_volume_rollback(witnesses_.at(sender.node), view_.get_metadata().find_node(sender.node)->process_id, heartbeat.changes.node.volumes).empty())
+  if (!describe_volume_rollback(witnesses_.at(sender.node),
+                                view_.get_metadata().find_node(sender.node)->process_id,
+                                heartbeat.changes.node.volumes)
+           .empty())
     return false;
   session->second.last_heard_time = view_.now;
   merge_reports(sender.node, heartbeat.changes);

@@ -66,7 +66,8 @@ control::VolumeReport& BootPositions::record_volume(const storage::DataDirectory
   control::VolumeReport& volume =
       known != volumes_.end()
           ? *known
-          : volumes_.emplace_back(control::VolumeReport{.directory_id = id, .boot_positions = list_positions(directory)});
+          : volumes_.emplace_back(control::VolumeReport{
+                .directory_id = id, .boot_positions = list_positions(directory)});
   volume.is_restored |= directory.is_restored || directory.has_pending_restore;
   return volume;
 }

@@ -11,7 +11,8 @@ using Interval = boost::icl::right_open_interval<std::int64_t>;
 
 struct DamageSet::Intervals : boost::icl::interval_set<std::int64_t, std::less, Interval> {};
 
-DamageSet::DamageSet(const SegmentTable& table, SegmentStatistics& statistics, Task on_damage, Task on_change)
+DamageSet::DamageSet(const SegmentTable& table, SegmentStatistics& statistics, Task on_damage,
+                     Task on_change)
     : table_(table),
       statistics_(statistics),
       on_damage_(std::move(on_damage)),

@@ -12,7 +12,8 @@ namespace vrlog::storage {
 class DamageSet {
  public:
   // on_damage runs inside add_range, and on_change inside add_range and remove_range.
-  DamageSet(const SegmentTable& table, SegmentStatistics& statistics, Task on_damage, Task on_change);
+  DamageSet(const SegmentTable& table, SegmentStatistics& statistics, Task on_damage,
+            Task on_change);
   ~DamageSet();
 
   void add_range(OffsetInterval range);

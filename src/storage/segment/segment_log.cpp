@@ -54,7 +54,9 @@ SegmentLog::SegmentLog(GroupId group, std::string directory, SegmentCache& cache
       table_(group, std::move(directory), cache),
       tail_(cache),
       writer_(cache, table_, tail_, [this](const Result<>& result) { handle_job_done(result); }),
-      damage_(table_, cache.get_statistics(), [this] { listener_.handle_damage(); }, [this] { damage_markers_.update_markers(); }),
+      damage_(
+          table_, cache.get_statistics(), [this] { listener_.handle_damage(); },
+          [this] { damage_markers_.update_markers(); }),
       reader_(cache, table_, writer_, damage_),
       maintenance_queue_(cache.get_loop().create_disk_queue(io::DiskPriority::kBackground)) {}
 

@@ -167,7 +167,8 @@ void SegmentRecovery::read_unadopted_batches(Offset start, Function<void(Result<
   parts_.maintenance_queue.submit_job(
       [reader = unadopted_reader_, start](io::Disk& disk) {
         return reader->read_range(disk, {start, Offset{INT64_MAX}}).map([&](const Buffer& batches) {
-          return !batches.empty() && BatchView(batches).get_base_offset() <= start ? batches : Buffer();
+          return !batches.empty() && BatchView(batches).get_base_offset() <= start ? batches
+                                                                                   : Buffer();
         });
       },
       std::move(on_done));

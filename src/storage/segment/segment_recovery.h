@@ -15,7 +15,8 @@ bool is_run_damaged(const RecordRun& run);
 // Reconciles the files of one SegmentLog with a checkpoint, at boot or after a state transfer.
 class SegmentRecovery {
  public:
-  SegmentRecovery(SegmentLog& log, const SegmentParts& parts, SegmentRetention& retention, DamageMarkers& damage_markers)
+  SegmentRecovery(SegmentLog& log, const SegmentParts& parts, SegmentRetention& retention,
+                  DamageMarkers& damage_markers)
       : log_(log), parts_(parts), retention_(retention), damage_markers_(damage_markers) {}
 
   // Lists the directory, blocking. The log then ends where its last file starts, because only a

@@ -75,7 +75,8 @@ TEST_F(Damage, RestOfInterruptedRepairIsFoundAfterRestart) {
   primary.machine.power_off();
   primary.restart_replica();
   world.run_for(1s);
-  EXPECT_EQ(primary.get_store().find_damaged_range({}), (vsr::OffsetRange{chunk.range.end, Offset{48}}));
+  EXPECT_EQ(primary.get_store().find_damaged_range({}),
+            (vsr::OffsetRange{chunk.range.end, Offset{48}}));
 }
 
 TEST_F(Damage, MarkerOfIntactRecordsIsRemoved) {
