@@ -15,6 +15,7 @@
 #include "replica/host/proposal_tracker.h"
 #include "replica/replica_context.h"
 #include "replica/transfer/record_repair.h"
+#include "replica/transfer/served_calls.h"
 #include "replica/transfer/state_repair.h"
 #include "replica/transfer/state_transfer.h"
 #include "vsr/replica.h"
@@ -111,6 +112,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   vsr::StateMachine& get_machine() const { return *machine_; }
   Checkpointer& get_checkpointer() { return checkpointer_; }
   SnapshotSource& get_snapshot_source() { return snapshot_source_; }
+  ServedCalls& get_served_calls() { return served_calls_; }
   // Not for use after close_replica.
   ForkMonitor& get_fork_monitor() { return *fork_monitor_; }
 
@@ -128,6 +130,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   void write_entry(const format::Entry& entry) override;
   void write_state(const format::DurableState& state) override;
   void request_state_transfer(NodeId donor) override;
+  bool is_transferring_state() const override { return transfer_ != nullptr; }
   void archive_entries(const std::vector<format::Entry>& entries) override;
   bool should_defer_entries() override;
   bool has_entry_space(std::size_t size) override {
@@ -165,6 +168,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   bool may_descend_from_state(const ReplicaSnapshot& snapshot) const;
   void install_snapshot(Result<ReplicaSnapshot> snapshot, NodeId donor);
   void checkpoint_loaded_snapshot(ReplicaSnapshot snapshot);
+  bool is_transfer_obsolete() const;
   void repair_state(NodeId donor);
   void advance_replica();
   void advance_leadership_check();
@@ -206,8 +210,11 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   std::unique_ptr<ForkMonitor> fork_monitor_ = std::make_unique<ForkMonitor>(context_, *this);
   SnapshotWorker snapshot_worker_{context_};
   SnapshotSource snapshot_source_{context_.loop};
-  // While it exists, no entry is applied.
+  ServedCalls served_calls_;
+  // Once it has started, no entry is applied.
   std::unique_ptr<StateTransfer> transfer_;
+  // The commit point when transfer_ was requested. Absent if it repairs the state.
+  std::optional<Op> transfer_commit_;
   // The first periodic tasks create it, so damage that boot finds waits for them.
   std::optional<RecordRepair> repair_;
   StateRepair state_repair_{context_, replica_, [this](NodeId donor) { repair_state(donor); }};
