@@ -32,6 +32,10 @@ void FaultCluster::create_topic(const std::string& name, const std::vector<NodeI
   wait_until_recovered();
 }
 
+void FaultCluster::move_partition(const NodeIds& nodes, const std::string& topic) {
+  poll_admin(1, "partition.move", {{"topic", topic}, {"partition", 0}, {"nodes", nodes}});
+}
+
 Json FaultCluster::describe_partition(int node, const std::string& topic) {
   return call_admin(node, "topic.describe", {{"name", topic}}).at("partitions").at(0);
 }
@@ -56,7 +60,8 @@ void FaultCluster::wait_until(absl::FunctionRef<bool()> condition, std::string_v
   while (!condition()) {
     const Duration elapsed = world.get_elapsed_time() - start_time;
     if (elapsed > timeout)
-      throw std::runtime_error(fmt::format("the timeout expired waiting for {}", description));
+      throw std::runtime_error(fmt::format("the timeout expired waiting for {}; pending_work={:?}",
+                                           description, find_pending_work()));
     run_for(std::clamp<Duration>(elapsed / 4, 1ms, 100ms));
   }
 }
@@ -92,6 +97,15 @@ void FaultCluster::start_nodes(const NodeIds& nodes) {
 
 void FaultCluster::kill_nodes(const NodeIds& nodes) {
   for (const int node : nodes) get_node(node).kill_process();
+}
+
+void FaultCluster::stop_nodes(const NodeIds& nodes) {
+  for (const int index : nodes) {
+    TestNode& node = get_node(index);
+    node.process->get_loop().post_task([&node] { node.node->release_storage([] {}); });
+  }
+  run_for(2s);
+  kill_nodes(nodes);
 }
 
 void FaultCluster::power_off_nodes(const NodeIds& nodes) {

@@ -32,6 +32,8 @@ class FaultCluster : public NodeCluster {
   // Returns once the cluster is idle. assignments has the members of each partition.
   void create_topic(const std::string& name, const std::vector<NodeIds>& assignments,
                     const Json& config = Json::object());
+  // Returns once partition 0 has those members.
+  void move_partition(const NodeIds& nodes, const std::string& topic = "events");
   Json describe_partition(int node, const std::string& topic = "events");
 
   // These two boot each node again that finds that its disk was restored, as its process does.
@@ -45,6 +47,8 @@ class FaultCluster : public NodeCluster {
 
   void start_nodes(const NodeIds& nodes);
   void kill_nodes(const NodeIds& nodes);
+  // Lets the nodes take their checkpoints, and then kills them.
+  void stop_nodes(const NodeIds& nodes);
   void power_off_nodes(const NodeIds& nodes);
   void set_paused(const NodeIds& nodes, bool is_paused);
   // Cuts both directions between each of first and each of second.

@@ -5,7 +5,7 @@
 namespace vrlog::control {
 namespace {
 
-void move_partition(FaultCluster& cluster, const NodeIds& nodes) {
+void start_move(FaultCluster& cluster, const NodeIds& nodes) {
   cluster.call_admin(1, "partition.move",
                      {{"topic", "events"}, {"partition", 0}, {"nodes", nodes}});
 }
@@ -26,9 +26,9 @@ TEST(RevertedMove, RebootedMembersServeWithoutFormerLearner) {
   cluster.wait_until_idle();
   cluster.kill_nodes({6});
   cluster.set_paused({4}, true);
-  move_partition(cluster, {5, 6, 7});
+  start_move(cluster, {5, 6, 7});
   wait_for_reconfiguration(cluster, 7, 1);
-  move_partition(cluster, {5, 4, 6});
+  start_move(cluster, {5, 4, 6});
   cluster.run_for(1s);
   cluster.power_off_nodes({4, 5, 6, 7});
   cluster.get_node(7).wipe_disk();
@@ -58,15 +58,26 @@ TEST(SupersededMove, LearnersKeepReplicasWhileItsEntryCanCommit) {
   ASSERT_LT(cluster.find_replica(5).at("end_offset"), kRecordCount);
 
   cluster.kill_nodes({6});
-  move_partition(cluster, {4, 1, 2});
+  start_move(cluster, {4, 1, 2});
   for (const int learner : {1, 2}) wait_for_reconfiguration(cluster, learner, kRecordCount);
-  move_partition(cluster, {4, 5, 2});
-  move_partition(cluster, {4, 5, 3});
+  start_move(cluster, {4, 5, 2});
+  start_move(cluster, {4, 5, 3});
   // A replica that is no target is otherwise deleted after six failure timeouts.
   cluster.run_for(10s);
   for (const int learner : {1, 2}) EXPECT_FALSE(cluster.find_replica(learner).is_null()) << learner;
   cluster.start_nodes({6});
   EXPECT_EQ(cluster.append_value(4, "later"), kRecordCount);
+}
+
+TEST(MoveToDrainedNodes, GivesThemNoMajority) {
+  FaultCluster cluster({.node_count = 6, .rack_count = 3});
+  for (const int node : {4, 5}) cluster.poll_admin(1, "node.drain", {{"node_id", node}});
+  std::ignore = cluster.try_admin(1, "partition.move",
+                                  {{"topic", "events"}, {"partition", 0}, {"nodes", {3, 4, 5}}});
+  cluster.run_for(30s);
+  ASSERT_EQ(cluster.call_admin(1, "upgrade.status").at("permit_holders"), Json({4, 5}));
+  const NodeIds members = cluster.describe_partition(1).at("replicas");
+  EXPECT_THAT(members, testing::Not(testing::IsSupersetOf({4, 5})));
 }
 
 TEST(RebalanceToLostNode, EndsAfterRereplicationDelay) {

@@ -102,6 +102,17 @@ TEST(InSyncReplicas, OmitWipedMemberWithoutControlQuorum) {
   EXPECT_GT(response_count, 0);
 }
 
+TEST(StalledDisk, NodeDescribesNewTopic) {
+  FaultCluster cluster;
+  cluster.poll_admin(1, "node.drain", {{"node_id", 3}});
+  cluster.wait_until_idle();
+  cluster.get_node(3).machine.stall_disk(1h);
+  cluster.call_admin(1, "topic.create", {{"name", "created"}});
+  cluster.run_for(3s);
+  const auto topic = cluster.try_request(3, make_metadata_request("created")).value().topics.at(0);
+  expect_known_bug(489, [&] { EXPECT_EQ(topic.error, protocol::kNoError); });
+}
+
 TEST(RecoveredMetadata, ShorterRetentionCanBeUndone) {
   FaultCluster cluster({.node_count = 4, .topic_config = {{"segment.ms", "100"}}});
   cluster.back_up_nodes({1, 2, 3});

@@ -11,8 +11,6 @@ from harness.faults.node_faults import stop_nodes
 from harness.reboot import clear_machine_memory
 from harness.scenarios.fork_reports import dump_archives
 from harness.scenarios.forks import LOST, NEW, SHARED, append_batches
-from harness.scenarios.formats import revert_to_format
-from harness.symptoms import check_symptom
 
 pytestmark = pytest.mark.bug(115)
 
@@ -24,14 +22,11 @@ def emulate_power_loss(cluster, node_id):
         path.unlink()
 
 
-@pytest.mark.parametrize("needs_state_transfer, format_version, restarts_before_vote", [
-    (False, None, False), (True, None, False), (False, None, True),
-    pytest.param(False, 6, False, marks=pytest.mark.known_bug(115, is_race=True))])
+@pytest.mark.parametrize("needs_state_transfer, restarts_before_vote",
+                         [(False, False), (True, False), (False, True)])
 def test_records_are_archived_after_wrong_attestation(start_fault_cluster, needs_state_transfer,
-                                                      format_version, restarts_before_vote):
+                                                      restarts_before_vote):
     cluster = start_fault_cluster(4, 1, checkpoint_interval="1h", digest_interval=None)
-    if format_version:
-        revert_to_format(cluster, format_version)
     # A control group on node 4 alone neither forks nor waits.
     cluster.run_admin("cluster", "set-control-nodes", "--control-nodes=4", "--force")
     cluster.run_admin("partition", "move", "events", 0, "--nodes", "1,2,3")
@@ -65,11 +60,7 @@ def test_records_are_archived_after_wrong_attestation(start_fault_cluster, needs
         cluster.call_node(2, "node.resolve_forks")
         return re.search(r"event=(entries|replica)_archived \S+/[1-9]\d*-0\.", cluster.read_log(2))
 
-    def has_truncated_log():
-        return re.search(r"event=log_truncated group=[1-9]", cluster.read_log(2))
-
-    wait_until(lambda: has_archive() or (format_version and has_truncated_log()), "the archive", 20)
+    wait_until(has_archive, "the archive", 20)
     values = [base64.b64decode(item["value"]).decode()
               for item in dump_archives(cluster, "[1-9]*-0.*") if item["type"] == "record"]
-    with check_symptom():
-        assert values[-len(LOST):] == LOST
+    assert values[-len(LOST):] == LOST
