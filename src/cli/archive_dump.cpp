@@ -11,6 +11,7 @@
 #include "node/schemas.h"
 #include "partition/partition.h"
 #include "partition/record_batch.h"
+#include "replica/history/replica_archive.h"
 #include "replica/transfer/messages.h"
 #include "storage/files.h"
 #include "storage/replica_files.h"
@@ -160,7 +161,7 @@ Result<> dump_archive(const std::string& path) {
   const std::vector<std::string> file_names = TRY(io::get_linux_disk().list_directory(path));
   std::vector<Buffer> parts;
   for (const std::string& file_name : file_names) {
-    if (file_name.starts_with(storage::kArchivedPartPrefix))
+    if (file_name.starts_with(replica::kArchivedPartPrefix))
       parts.push_back(
           TRY(storage::read_file(io::get_linux_disk(), fmt::format("{}/{}", path, file_name))));
     if (!file_name.starts_with(storage::kCheckpointPrefix)) continue;

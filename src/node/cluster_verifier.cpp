@@ -4,6 +4,7 @@
 
 #include "base/completion.h"
 #include "control/reports.h"
+#include "replica/history/history_verifier.h"
 
 namespace vrlog::node {
 namespace {
@@ -64,36 +65,18 @@ class ClusterVerifier::GroupComparison {
   }
 
  private:
-  // Passes the replies of all members to handle_replies, or retries if a call fails.
-  template <typename Arguments, typename Reply = typename Arguments::Reply>
-  void call_members(const Arguments& arguments,
-                    void (GroupComparison::*handle_replies)(const std::vector<Reply>&)) {
-    const auto replies = std::make_shared<Result<std::vector<Reply>>>(tl::in_place, nodes_.size());
-    const Completion completion([=, this] {
-      if (*replies) {
-        (this->*handle_replies)(**replies);
-      } else {
-        retry_comparison(replies->error().message);
-      }
-    });
-    for (std::size_t index = 0; index < nodes_.size(); ++index) {
-      auto on_reply = [=, part = completion.add_part()](const Result<Reply>& reply) mutable {
-        if (!reply) *replies = tl::make_unexpected(reply.error());
-        if (*replies) (**replies)[index] = *reply;
-        part();
-      };
-      verifier_.caller_.call_replica(nodes_[index], group_, arguments, std::move(on_reply));
-    }
-    completion.seal_parts();
-  }
-
   void describe_members() {
     const control::Assignment* assignment = verifier_.view_.metadata->find_assignment(group_);
     if (assignment == nullptr || is_purged(*verifier_.view_.metadata, group_))
       return finish_comparison({});
     membership_ = assignment->membership;
     nodes_ = assignment->list_member_nodes();
-    call_members(replica::DescribeReplica{}, &GroupComparison::compare_states);
+    verifier_.caller_.call_replicas(
+        nodes_, group_, replica::DescribeReplica{},
+        [this](const Result<std::vector<replica::DescribeReplica::Reply>>& replies) {
+          if (!replies) return retry_comparison(replies.error().message);
+          compare_states(*replies);
+        });
   }
 
   void compare_states(const std::vector<replica::DescribeReplica::Reply>& replies) {
@@ -128,29 +111,23 @@ class ClusterVerifier::GroupComparison {
 
   void checksum_records() {
     if (position_ >= *end_) return finish_comparison({});
-    call_members(replica::ChecksumRecords{.range = {position_, *end_}, .max_size = bytes_per_call_},
-                 &GroupComparison::align_checksums);
+    history_verifier_.compare_members(nodes_, {position_, *end_}, bytes_per_call_,
+                                      std::bind_front(&GroupComparison::handle_comparison, this));
   }
 
-  // A member stops after the read that exceeds max_size, and damage can shorten its reads.
-  void align_checksums(const std::vector<replica::ChecksumRecords::Reply>& replies) {
-    const auto [shortest, longest] =
-        std::ranges::minmax(replies, {}, &replica::ChecksumRecords::Reply::end);
-    if (shortest.end == longest.end) return compare_checksums(replies);
-    call_members(
-        replica::ChecksumRecords{.range = {position_, shortest.end}, .max_size = UINT64_MAX},
-        &GroupComparison::compare_checksums);
-  }
-
-  void compare_checksums(const std::vector<replica::ChecksumRecords::Reply>& replies) {
-    for (std::size_t index = 0; index < replies.size(); ++index) {
-      if (replies[index] == replies.front() && replies[index].end > position_) continue;
+  void handle_comparison(const Result<replica::HistoryVerifier::MemberComparison>& comparison) {
+    if (!comparison) return retry_comparison(comparison.error().message);
+    const Offset end = comparison->range.end;
+    if (comparison->ancestry == replica::Ancestry::kForked) {
       return finish_comparison(
           fmt::format("nodes {} and {} store different records in offsets [{}, {})", nodes_.front(),
-                      nodes_[index], position_, replies.front().end));
+                      comparison->forked_node, position_, end));
     }
-    run_->record_count += replies.front().end - position_;
-    position_ = replies.front().end;
+    if (comparison->ancestry == replica::Ancestry::kUnknown || end <= position_)
+      return retry_comparison(
+          fmt::format("the records at offset={} cannot be compared", position_));
+    run_->record_count += end - position_;
+    position_ = end;
     progress_time_ = verifier_.loop_.get_monotonic_time();
     bytes_per_call_ = kMaxBytesPerCall;
     checksum_records();
@@ -181,6 +158,7 @@ class ClusterVerifier::GroupComparison {
 
   ClusterVerifier& verifier_;
   GroupId group_;
+  replica::HistoryVerifier history_verifier_{verifier_.caller_, group_};
   std::shared_ptr<Run> run_;
   std::unique_ptr<io::Timer> timer_;
   Task on_done_;

@@ -3,12 +3,8 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
-#include "base/log.h"
-
 namespace vrlog::storage {
 namespace {
-
-std::string get_parent_path(const std::string& path) { return path.substr(0, path.rfind('/')); }
 
 std::string get_marker_path(const std::string& replica_path, ForkMarker marker) {
   return fmt::format("{}/fork-{}-{}", replica_path, marker.peer, marker.op);
@@ -35,13 +31,9 @@ Result<CheckpointFile> read_second_frame(io::Disk& disk, const std::string& path
   return format::parse_frame(bytes.finish()).and_then(format::decode_frame<CheckpointFile>);
 }
 
-std::string get_archive_path(const std::string& replica_path, format::EntryId head,
-                             bool is_unverified) {
-  return fmt::format("{}.{}-{}-{:016x}", replica_path, is_unverified ? "unverified" : "fork",
-                     head.op, head.checksum);
-}
-
 }  // namespace
+
+std::string get_parent_path(const std::string& path) { return path.substr(0, path.rfind('/')); }
 
 Buffer encode_checkpoint_file(const CheckpointFile& checkpoint, FormatVersion version,
                               const Buffer& annex) {
@@ -97,48 +89,6 @@ Result<> remove_fork_markers(io::Disk& disk, const std::string& replica_path) {
     if (parse_marker_name(name)) TRY(disk.remove_path(fmt::format("{}/{}", replica_path, name)));
   }
   return disk.sync_directory(replica_path);
-}
-
-Result<> archive_replica(io::Disk& disk, const std::string& replica_path, format::EntryId head,
-                         Bytes entry_frames, const ArchiveOptions& options) {
-  const std::string archive_path = get_archive_path(replica_path, head, options.is_unverified);
-  TRY(ensure_replica_directories(disk, replica_path));
-  for (std::size_t index = 0; index < options.checkpoint_parts.size(); ++index) {
-    TRY(replace_file(disk, replica_path, fmt::format("{}{}", kArchivedPartPrefix, index),
-                     options.checkpoint_parts[index]));
-  }
-  TRY(replace_file(disk, replica_path, "entries", entry_frames));
-  // A restore can bring back a history that already has an archive.
-  std::string path = archive_path;
-  for (int index = 2; disk.list_directory(path); ++index) {
-    path = fmt::format("{}.{}", archive_path, index);
-  }
-  TRY(disk.rename_path(replica_path, path));
-  log_warning("event=replica_archived path={:?}", path);
-  return disk.sync_directory(get_parent_path(replica_path));
-}
-
-Result<> archive_checkpoint(io::Disk& disk, const std::string& replica_path,
-                            const CheckpointFile& checkpoint, FormatVersion version) {
-  const std::string path = get_archive_path(replica_path, checkpoint.id.entry, true);
-  TRY(ensure_replica_directories(disk, path));
-  TRY(replace_file(disk, path, "entries", Bytes()));
-  TRY(replace_file(disk, path, get_checkpoint_name(checkpoint.id),
-                   encode_checkpoint_file(checkpoint, version, {})));
-  log_warning("event=replica_archived path={:?}", path);
-  return disk.sync_directory(get_parent_path(replica_path));
-}
-
-Result<> archive_entries(io::Disk& disk, const std::string& replica_path,
-                         std::span<const format::Entry> entries) {
-  const std::string path = fmt::format("{}.replaced-{}-{:016x}", replica_path, entries.front().op,
-                                       entries.back().checksum);
-  BufferBuilder frames;
-  for (const format::Entry& entry : entries) frames.append(entry.frame);
-  TRY(ensure_replica_directories(disk, path));
-  TRY(replace_file(disk, path, "entries", frames));
-  log_warning("event=entries_archived path={:?}", path);
-  return disk.sync_directory(get_parent_path(replica_path));
 }
 
 }  // namespace vrlog::storage

@@ -7,6 +7,8 @@
 // The files of a replica's directory that record its history. All functions block.
 namespace vrlog::storage {
 
+std::string get_parent_path(const std::string& path);
+
 // The content of a checkpoint file. The annex is the content of a second CheckpointFile frame,
 // which releases before 1.3.0 neither write nor read. The checkpoint is valid without it.
 Buffer encode_checkpoint_file(const CheckpointFile& checkpoint, FormatVersion version,
@@ -29,26 +31,5 @@ struct ForkMarker {
 Result<std::optional<ForkMarker>> read_fork_marker(io::Disk& disk, const std::string& replica_path);
 Result<> write_fork_marker(io::Disk& disk, const std::string& replica_path, ForkMarker marker);
 Result<> remove_fork_markers(io::Disk& disk, const std::string& replica_path);
-
-struct ArchiveOptions {
-  // What the checkpoint log has of a replica without a checkpoint. Each part becomes a file.
-  std::vector<Buffer> checkpoint_parts;
-  // The history could not be compared with the primary's. The name has `unverified` for `fork`.
-  bool is_unverified = false;
-};
-
-inline constexpr std::string_view kArchivedPartPrefix = "part-";
-
-// Adds a file with the frames of the entries above the checkpoint, and renames the directory to
-// `<group>.fork-<op>-<checksum>`, after its last entry. No node reads or deletes it afterwards.
-Result<> archive_replica(io::Disk& disk, const std::string& replica_path, format::EntryId head,
-                         Bytes entry_frames, const ArchiveOptions& options = {});
-// Writes an unverified archive with only checkpoint, and leaves the replica's directory unchanged.
-Result<> archive_checkpoint(io::Disk& disk, const std::string& replica_path,
-                            const CheckpointFile& checkpoint, FormatVersion version);
-// Writes the archive `<group>.replaced-<first op>-<last checksum>` with only entries, which are
-// consecutive. The name determines the content, so a second call changes nothing.
-Result<> archive_entries(io::Disk& disk, const std::string& replica_path,
-                         std::span<const format::Entry> entries);
 
 }  // namespace vrlog::storage

@@ -1,9 +1,7 @@
 #include "storage/superseded_replicas.h"
 
-#include "base/log.h"
 #include "base/probe.h"
 #include "storage/files.h"
-#include "storage/replica_files.h"
 #include "storage/shard_recovery.h"
 
 namespace vrlog::storage {
@@ -75,32 +73,18 @@ bool may_have_replaced(const Candidate& learner, const Candidate& member) {
          member.is_member_of(member.replica->state->membership);
 }
 
-Result<> remove_replica(io::Disk& disk, ShardImage& image, const RecoveredReplica& replica,
-                        bool should_archive) {
-  const std::string path = get_replica_path(image.path, replica.group);
-  should_archive =
-      (should_archive || TRY(read_fork_marker(disk, path))) && !TRY(list_names(disk, path)).empty();
+Result<> remove_replica(io::Disk& disk, const DirectoryOptions& options, ShardImage& image,
+                        const RecoveredReplica& replica, const SupersededReplica& evidence) {
+  CHECK(options.release_superseded != nullptr, "group={}", replica.group);
   hit_probe<"storage.replica_superseded">();
-  log_info("event=replica_superseded path={:?} is_archived={}", path, should_archive);
-  if (should_archive) TRY(archive_recovered_replica(disk, path, replica));
+  TRY(options.release_superseded(disk, get_replica_path(image.path, replica.group), replica,
+                                 evidence));
   ReplicaImage& slot = image.replicas.at(replica.group);
   slot = {.slot = slot.slot, .is_removed = true, .is_changed = true};
   return {};
 }
 
 }  // namespace
-
-Result<> archive_recovered_replica(io::Disk& disk, const std::string& path,
-                                   const RecoveredReplica& replica) {
-  if (TRY(list_names(disk, path)).empty()) return {};
-  format::EntryId head = replica.state ? replica.state->checkpoint.entry : format::EntryId{};
-  BufferBuilder frames;
-  for (const format::Entry& entry : replica.entries) {
-    frames.append(entry.frame);
-    head = std::max(head, entry.get_id());
-  }
-  return archive_replica(disk, path, head, frames);
-}
 
 SupersededReplicas find_superseded_replicas(std::span<DataDirectory> directories) {
   if (directories.size() == 1) return {};
@@ -123,10 +107,10 @@ SupersededReplicas find_superseded_replicas(std::span<DataDirectory> directories
     bool has_standby = false;
     for (const Candidate& other : candidates) {
       if (&other == &kept) continue;
-      const bool should_archive = !other.is_empty_learner() && !has_replaced(kept, other);
-      const bool is_standby =
-          should_archive && may_have_replaced(other, kept) && !std::exchange(has_standby, true);
-      superseded[*other.directory_path].push_back({group, should_archive, is_standby});
+      SupersededReplica replica{group, other.is_empty_learner(), has_replaced(kept, other)};
+      replica.is_standby = !replica.is_empty && !replica.is_replaced &&
+                           may_have_replaced(other, kept) && !std::exchange(has_standby, true);
+      superseded[*other.directory_path].push_back(replica);
     }
   }
   return superseded;
@@ -137,12 +121,13 @@ Result<> remove_superseded_replicas(io::Disk& disk, DataDirectory& directory,
   if (replicas.empty()) return {};
   for (RecoveredShard& shard : directory.shards) {
     ShardImage& image = *shard.image;
-    for (const auto& [group, should_archive, is_standby] : replicas) {
-      if (is_standby) continue;
+    for (const SupersededReplica& replica : replicas) {
+      if (replica.is_standby) continue;
+      const GroupId group = replica.group;
       const auto found =
           std::ranges::lower_bound(shard.replicas, group, {}, &RecoveredReplica::group);
       if (found != shard.replicas.end() && found->group == group)
-        TRY(remove_replica(disk, image, *found, should_archive));
+        TRY(remove_replica(disk, directory.options, image, *found, replica));
     }
     const auto is_removed = [&](GroupId group) { return image.replicas.at(group).is_removed; };
     std::erase_if(shard.replicas, [&](const auto& replica) { return is_removed(replica.group); });

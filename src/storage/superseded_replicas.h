@@ -9,10 +9,12 @@ namespace vrlog::storage {
 
 struct SupersededReplica {
   GroupId group;
-  // Nothing proves that its group has all of its records, so its files are kept as an archive.
-  bool should_archive = false;
+  // It is a learner without a checkpoint or an entry.
+  bool is_empty = false;
+  // The kept replica is its current copy, or has replaced it as a member.
+  bool is_replaced = false;
   // It is a learner that its group may have promoted, so the boot does not remove it. The other
-  // replica is then a member. See node::StandbyReplicas.
+  // replica is then a member. See replica::StandbyReplicas.
   bool is_standby = false;
 };
 
@@ -23,11 +25,8 @@ using SupersededReplicas = std::map<std::string, std::vector<SupersededReplica>>
 // earliest directory. It changes no file.
 SupersededReplicas find_superseded_replicas(std::span<DataDirectory> directories);
 
-// Turns the directory of replica at path into an archive, unless it is empty. Blocks.
-Result<> archive_recovered_replica(io::Disk& disk, const std::string& path,
-                                   const RecoveredReplica& replica);
-
-// Takes the replicas out of an inspected directory. start_shard then frees their slots. Blocks.
+// Takes the replicas out of an inspected directory, each after
+// DirectoryOptions::release_superseded. start_shard then frees their slots. Blocks.
 Result<> remove_superseded_replicas(io::Disk& disk, DataDirectory& directory,
                                     const std::vector<SupersededReplica>& replicas);
 

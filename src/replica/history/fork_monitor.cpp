@@ -3,6 +3,7 @@
 #include "base/completion.h"
 #include "base/log.h"
 #include "base/probe.h"
+#include "replica/history/replica_archive.h"
 #include "replica/host/hosted_replica.h"
 #include "storage/replica_files.h"
 #include "vsr/wait_reasons.h"
@@ -29,68 +30,61 @@ std::string describe_fork(const vsr::Fork& fork) {
 ForkMonitor::ForkMonitor(ReplicaContext& context, HostedReplica& replica)
     : context_(context),
       replica_(replica),
-      comparer_(context, replica),
+      history_(replica),
+      verifier_(context.caller, replica.get_group()),
       state_(replica.get_protocol().get_fork() ? State::kStopped : State::kRunning) {}
 
 void ForkMonitor::archive_entries(const std::vector<format::Entry>& entries, Task on_durable) {
   hit_probe<"node.replaced_entries_archived">();
-  context_.store.submit_replica_work(
-      replica_.get_group(),
-      [entries](io::Disk& disk, const std::string& path) {
-        return storage::archive_entries(disk, path, entries);
-      },
-      lifetime_.guard_callback(std::move(on_durable)));
+  ReplicaArchive::capture_entries(entries).submit_write(
+      context_.store, replica_.get_group(), lifetime_.guard_callback(std::move(on_durable)));
 }
 
 // Uncommitted entries that may have been acknowledged are copied, unless peer has committed them.
-void ForkMonitor::compare_before_discard(NodeId peer, HistoryComparer::Callback on_done) {
+void ForkMonitor::compare_before_discard(NodeId peer, HistoryVerifier::Callback on_done) {
   const vsr::Replica& protocol = replica_.get_protocol();
   const auto entries = protocol.list_possibly_forked_entries(protocol.get_commit_id().op);
   if (entries.empty() || replica_.is_installing())
     return compare_committed_log(peer, std::move(on_done));
   Lineage lineage = replica_.get_lineage();
   for (const format::Entry& entry : entries) lineage.add_entry(entry);
-  auto on_reply = [=, this, on_done = std::move(on_done)](
-                      const Result<ExchangeLineages::Reply>& reply) mutable {
-    if (!reply && reply.error().code != ErrorCode::kUnsupportedVersion)
-      return on_done(tl::make_unexpected(reply.error()));
-    Task compare = [this, peer, on_done = std::move(on_done)]() mutable {
-      compare_committed_log(peer, std::move(on_done));
-    };
-    if (reply && lineage.head.op <= reply->lineage.head.op &&
-        compare_lineages(lineage, reply->lineage) == Ancestry::kShared) {
-      return compare();
-    }
-    archive_entries(entries, std::move(compare));
-  };
+  auto on_reply =
+      [=, this, on_done = std::move(on_done)](const Result<std::optional<Lineage>>& reply) mutable {
+        if (!reply) return on_done(tl::make_unexpected(reply.error()));
+        Task compare = [this, peer, on_done = std::move(on_done)]() mutable {
+          compare_committed_log(peer, std::move(on_done));
+        };
+        if (*reply && lineage.head.op <= (*reply)->head.op &&
+            compare_lineages(lineage, **reply) == Ancestry::kShared) {
+          return compare();
+        }
+        archive_entries(entries, std::move(compare));
+      };
   // With lineage as an argument, peer would take a difference for a fork.
-  context_.caller.call_replica(peer, replica_.get_group(),
-                               ExchangeLineages{.caller = context_.options.node_id},
-                               lifetime_.guard_callback(std::move(on_reply)));
+  verifier_.read_lineage(peer, {}, std::move(on_reply));
 }
 
 // A state that has no records and cannot be compared is copied before a peer's replaces it.
-void ForkMonitor::compare_committed_log(NodeId peer, HistoryComparer::Callback on_done) {
-  comparer_.compare_logs(peer, [this,
-                                on_done = std::move(on_done)](Result<Ancestry> ancestry) mutable {
-    if (ancestry != Ancestry::kUnknown || replica_.get_machine().get_record_store() != nullptr)
-      return on_done(std::move(ancestry));
-    if (replica_.is_installing())
-      return on_done(make_error(ErrorCode::kUnavailable, "the replica is installing a snapshot"));
-    const ReplicaSnapshot snapshot = replica_.save_snapshot();
-    const storage::RecoveredCheckpoint checkpoint = encode_checkpoint(snapshot);
-    context_.store.submit_replica_work(
-        replica_.get_group(),
-        [file =
-             storage::CheckpointFile{replica_.get_group(),
-                                     {.entry = snapshot.entry, .end_offset = snapshot.end_offset},
-                                     checkpoint.content},
-         version = checkpoint.version](io::Disk& disk, const std::string& path) {
-          return storage::archive_checkpoint(disk, path, file, version);
-        },
-        lifetime_.guard_callback(
-            [on_done = std::move(on_done)]() mutable { on_done(Ancestry::kUnknown); }));
-  });
+void ForkMonitor::compare_committed_log(NodeId peer, HistoryVerifier::Callback on_done) {
+  verifier_.compare_logs(
+      history_, peer, [this, on_done = std::move(on_done)](Result<Ancestry> ancestry) mutable {
+        if (ancestry != Ancestry::kUnknown || replica_.get_machine().get_record_store() != nullptr)
+          return on_done(std::move(ancestry));
+        if (replica_.is_installing())
+          return on_done(
+              make_error(ErrorCode::kUnavailable, "the replica is installing a snapshot"));
+        const ReplicaSnapshot snapshot = replica_.save_snapshot();
+        const storage::RecoveredCheckpoint checkpoint = encode_checkpoint(snapshot);
+        const storage::CheckpointFile file{
+            replica_.get_group(),
+            {.entry = snapshot.entry, .end_offset = snapshot.end_offset},
+            checkpoint.content};
+        ReplicaArchive::capture_checkpoint(file, checkpoint.version)
+            .submit_write(context_.store, replica_.get_group(),
+                          lifetime_.guard_callback([on_done = std::move(on_done)]() mutable {
+                            on_done(Ancestry::kUnknown);
+                          }));
+      });
 }
 
 void ForkMonitor::verify_peer(NodeId peer, Function<void(Result<>)> on_done) {
@@ -133,17 +127,15 @@ void ForkMonitor::verify_digest(const vsr::RecordDigest& digest, std::shared_ptr
   }
   const NodeId peer = peers[context_.loop.generate_random() % peers.size()].node;
   auto on_reply = [this, digest, peer,
-                   guard = std::move(call_guard)](const Result<ChecksumRecords::Reply>& reply) {
-    if (!reply || reply->checksum == digest.checksum) return;
+                   guard = std::move(call_guard)](const Result<Ancestry>& ancestry) {
+    if (ancestry != Ancestry::kForked) return;
     log_error("event=records_differ group={} node={} start_offset={} end_offset={}",
               replica_.get_group(), peer, digest.range.start, digest.range.end);
-    report_difference(peer, [this, digest](NodeId node, HistoryComparer::Callback on_done) {
-      comparer_.compare_range(node, digest.range, std::move(on_done));
+    report_difference(peer, [this, digest](NodeId node, HistoryVerifier::Callback on_done) {
+      verifier_.compare_range(history_, node, digest.range, std::move(on_done));
     });
   };
-  context_.caller.call_replica(peer, replica_.get_group(),
-                               ChecksumRecords{.range = range, .max_size = UINT64_MAX},
-                               lifetime_.guard_callback(on_reply));
+  verifier_.compare_digest(peer, digest, std::move(on_reply));
 }
 
 void ForkMonitor::report_different_log(NodeId peer) {
@@ -151,8 +143,8 @@ void ForkMonitor::report_different_log(NodeId peer) {
 }
 
 void ForkMonitor::report_different_records(NodeId peer, Offset end) {
-  report_difference(peer, [this, end](NodeId node, HistoryComparer::Callback on_done) {
-    comparer_.compare_last_records(node, end, std::move(on_done));
+  report_difference(peer, [this, end](NodeId node, HistoryVerifier::Callback on_done) {
+    verifier_.compare_last_records(history_, node, end, std::move(on_done));
   });
 }
 
@@ -193,7 +185,7 @@ bool ForkMonitor::is_in_working_view() const {
 }
 
 ForkMonitor::Comparison ForkMonitor::make_log_comparison() {
-  return std::bind_front(&HistoryComparer::compare_logs, &comparer_);
+  return std::bind_front(&HistoryVerifier::compare_logs, &verifier_, std::cref(history_));
 }
 
 void ForkMonitor::poll_members(const Comparison& compare, Function<void(const Tally&)> on_done) {

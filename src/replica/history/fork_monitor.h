@@ -2,7 +2,9 @@
 
 #include <functional>
 
-#include "replica/history/history_comparer.h"
+#include "replica/history/history_verifier.h"
+#include "replica/history/running_history.h"
+#include "replica/replica_context.h"
 #include "vsr/fork.h"
 
 namespace vrlog::replica {
@@ -30,7 +32,10 @@ class ForkMonitor {
   void report_displacement(NodeId peer);
   // Copies consecutive entries to an archive.
   void archive_entries(const std::vector<format::Entry>& entries, Task on_durable);
-  HistoryComparer& get_comparer() { return comparer_; }
+  // See HistoryVerifier::compare_last_records.
+  void compare_last_records(NodeId peer, Offset end, HistoryVerifier::Callback on_done) {
+    verifier_.compare_last_records(history_, peer, end, std::move(on_done));
+  }
 
   // If may_poll, a replica that has no working view asks whether a fork is the cause.
   void run_periodic_tasks(bool may_poll, MonotonicTime now);
@@ -55,10 +60,10 @@ class ForkMonitor {
     NodeId forked_node;
   };
 
-  using Comparison = std::function<void(NodeId, HistoryComparer::Callback)>;
+  using Comparison = std::function<void(NodeId, HistoryVerifier::Callback)>;
 
-  void compare_before_discard(NodeId peer, HistoryComparer::Callback on_done);
-  void compare_committed_log(NodeId peer, HistoryComparer::Callback on_done);
+  void compare_before_discard(NodeId peer, HistoryVerifier::Callback on_done);
+  void compare_committed_log(NodeId peer, HistoryVerifier::Callback on_done);
   bool is_in_working_view() const;
   Comparison make_log_comparison();
   // Does nothing while an earlier call is incomplete.
@@ -70,7 +75,8 @@ class ForkMonitor {
 
   ReplicaContext& context_;
   HostedReplica& replica_;
-  HistoryComparer comparer_;
+  RunningHistory history_;
+  HistoryVerifier verifier_;
   State state_;
   bool is_displaced_ = false;
   bool is_polling_ = false;

@@ -41,7 +41,8 @@ class HistoryVerifier {
                    Function<void(Result<vsr::RecordDigest>)> on_done);
   // Returns the lineage of peer, or nullopt if its release has none. See
   // HistorySource::get_disclosed_lineage for disclosed.
-  void read_lineage(NodeId peer, Lineage disclosed, Function<void(Result<std::optional<Lineage>>)> on_done);
+  void read_lineage(NodeId peer, Lineage disclosed,
+                    Function<void(Result<std::optional<Lineage>>)> on_done);
 
   // Compares the records that digest describes with those of peer.
   void compare_digest(NodeId peer, const vsr::RecordDigest& digest, Callback on_done);
@@ -50,16 +51,19 @@ class HistoryVerifier {
                        Function<void(Result<MemberComparison>)> on_done);
 
   // Compares only the lineages.
-  void compare_lineage(const HistorySource& source, NodeId peer, Function<void(Result<LineageComparison>)> on_done);
+  void compare_lineage(const HistorySource& source, NodeId peer,
+                       Function<void(Result<LineageComparison>)> on_done);
   // Compares the lineages, and the last common records if those prove nothing.
   void compare_logs(const HistorySource& source, NodeId peer, Callback on_done);
   // Compares the last records below end that both store.
   void compare_last_records(const HistorySource& source, NodeId peer, Offset end, Callback on_done);
   // Compares the first megabytes of range. The result is kUnknown if source cannot read them.
-  void compare_range(const HistorySource& source, NodeId peer, vsr::OffsetRange range, Callback on_done);
+  void compare_range(const HistorySource& source, NodeId peer, vsr::OffsetRange range,
+                     Callback on_done);
 
  private:
-  void read_digests(const std::vector<NodeId>& nodes, vsr::OffsetRange range, std::uint64_t max_size,
+  void read_digests(const std::vector<NodeId>& nodes, vsr::OffsetRange range,
+                    std::uint64_t max_size,
                     Function<void(Result<std::vector<vsr::RecordDigest>>)> on_done);
 
   ReplicaCaller& caller_;

@@ -8,4 +8,9 @@ namespace vrlog::replica {
 void checksum_records(vsr::RecordStore& records, ChecksumRecords arguments,
                       Function<void(Result<ChecksumRecords::Reply>)> on_done, Checksum seed = {});
 
+// Converts the reply to a ChecksumRecords whose range begins at start.
+inline vsr::RecordDigest make_digest(Offset start, const ChecksumRecords::Reply& reply) {
+  return {{start, reply.end}, reply.checksum};
+}
+
 }  // namespace vrlog::replica

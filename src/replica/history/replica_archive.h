@@ -23,7 +23,8 @@ class ReplicaArchive {
 
   // These two leave the copy's directory unchanged.
   // An unverified archive with only checkpoint.
-  static ReplicaArchive capture_checkpoint(const storage::CheckpointFile& checkpoint, FormatVersion version);
+  static ReplicaArchive capture_checkpoint(const storage::CheckpointFile& checkpoint,
+                                           FormatVersion version);
   // The archive `<group>.replaced-<first op>-<last checksum>` with only entries, which are
   // consecutive. The name determines the content, so a second write changes nothing.
   static ReplicaArchive capture_entries(std::span<const format::Entry> entries);

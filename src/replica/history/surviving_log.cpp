@@ -1,6 +1,5 @@
 #include "replica/history/surviving_log.h"
 
-#include "storage/replica_files.h"
 #include "vsr/staged_entries.h"
 
 namespace vrlog::replica {
@@ -47,14 +46,6 @@ Ancestry SurvivingLog::compare_lineage(const Lineage& other) const {
   const bool is_shared =
       has_state_ && compare_lineages(make_lineage(head_), other) == Ancestry::kShared;
   return is_shared && head_.op <= other.head.op ? Ancestry::kShared : Ancestry::kUnknown;
-}
-
-Result<> SurvivingLog::write_archive(io::Disk& disk, const std::string& replica_path,
-                                     bool is_unverified) const {
-  BufferBuilder frames;
-  for (const format::Entry& entry : entries_) frames.append(entry.frame);
-  return storage::archive_replica(disk, replica_path, head_, frames,
-                                  {checkpoint_parts_, is_unverified});
 }
 
 }  // namespace vrlog::replica

@@ -1,26 +1,25 @@
 #pragma once
 
-#include "replica/history/log_lineage.h"
+#include "replica/history/history_source.h"
 #include "storage/data_directory.h"
 
 namespace vrlog::replica {
 
 // What the WAL and the checkpoint log still have of a replica that cannot run.
-class SurvivingLog {
+class SurvivingLog final : public HistorySource {
  public:
   SurvivingLog() = default;
   explicit SurvivingLog(const storage::RecoveredReplica& replica);
 
   // kShared covers every entry, and kForked takes one that is known to be committed.
-  Ancestry compare_lineage(const Lineage& other) const;
-  // Adds the log to the replica's directory, and makes that an archive. Blocks.
-  Result<> write_archive(io::Disk& disk, const std::string& replica_path, bool is_unverified) const;
+  Ancestry compare_lineage(const Lineage& other) const override;
 
   bool has_state() const { return has_state_; }
   // It is DurableState{} if the record is lost.
   const format::DurableState& get_state() const { return state_; }
   // The last entry that is known to be committed.
   format::EntryId get_commit() const { return commit_; }
+  format::EntryId get_head() const { return head_; }
   // In op order. There can be gaps.
   const std::vector<format::Entry>& get_entries() const { return entries_; }
   const std::vector<Buffer>& get_checkpoint_parts() const { return checkpoint_parts_; }

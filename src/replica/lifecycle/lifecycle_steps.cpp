@@ -1,7 +1,7 @@
 #include "base/log.h"
 #include "base/probe.h"
+#include "replica/history/replica_archive.h"
 #include "replica/lifecycle/replica_set.h"
-#include "storage/replica_files.h"
 
 // The part of ReplicaSet that calls plan_lifecycle_step and performs its steps.
 namespace vrlog::replica {
@@ -12,24 +12,9 @@ void advance_standalone_checkpoint(Checkpointer& checkpointer) {
     checkpointer.write_standalone_checkpoint();
 }
 
-using ArchiveWriter = std::function<Result<>(io::Disk&, const std::string& replica_path)>;
-
-ArchiveWriter make_archive_writer(const ReplicaSlot& slot, bool is_unverified) {
-  if (!slot.replica) {
-    return [is_unverified, log = slot.unusable_segments->get_log()](io::Disk& disk,
-                                                                    const std::string& path) {
-      return log.write_archive(disk, path, is_unverified);
-    };
-  }
-  format::EntryId head = slot.replica->get_protocol().get_applied_id();
-  BufferBuilder frames;
-  for (const format::Entry& entry : slot.replica->get_protocol().list_unapplied_entries()) {
-    frames.append(entry.frame);
-    head = entry.get_id();
-  }
-  return [head, entry_frames = frames.finish()](io::Disk& disk, const std::string& path) {
-    return storage::archive_replica(disk, path, head, entry_frames);
-  };
+ReplicaArchive capture_archive(const ReplicaSlot& slot, bool is_unverified) {
+  if (slot.replica) return ReplicaArchive::capture_stopped_replica(slot.replica->get_protocol());
+  return ReplicaArchive::capture_surviving_log(slot.unusable_segments->get_log(), is_unverified);
 }
 
 }  // namespace
@@ -189,8 +174,8 @@ void ReplicaSet::perform(GroupId group, step::Archive step) {
           group, UnusableCopy{.is_archiving_confirmed = is_confirmed, .is_archived = true});
   };
   close_replica(group, [this, group, on_archived,
-                        archive = make_archive_writer(slots_.at(group), step.is_unverified)] {
-    store_.submit_replica_work(group, archive, on_archived);
+                        archive = capture_archive(slots_.at(group), step.is_unverified)] {
+    archive.submit_write(store_, group, on_archived);
   });
 }
 

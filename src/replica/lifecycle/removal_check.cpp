@@ -76,20 +76,18 @@ bool RemovalCheck::verify_records(const format::Member& member) {
 void RemovalCheck::read_records(const format::Member& member, TransferLimiter::Permit permit) {
   MemberState& state = members_.at({member.node, member.incarnation});
   auto on_reply = [this, &state, node = member.node,
-                   permit = std::move(permit)](const Result<ChecksumRecords::Reply>& reply) {
+                   permit = std::move(permit)](const Result<vsr::RecordDigest>& reply) {
     state.is_reading = false;
     if (reply) {
-      state.verified_offset = std::max(state.verified_offset, reply->end);
+      state.verified_offset = std::max(state.verified_offset, reply->range.end);
     } else if (!state.has_failed) {
       log_warning("event=replica_removal_waiting group={} node={} reason={:?}",
                   replica_.get_group(), node, reply.error().message);
     }
     state.has_failed = !reply;
   };
-  context_.caller.call_replica(
-      member.node, replica_.get_group(),
-      ChecksumRecords{.range = {state.verified_offset, end_offset_}, .max_size = kMaxBytesPerCall},
-      lifetime_.guard_callback(std::move(on_reply)));
+  verifier_.read_digest(member.node, {state.verified_offset, end_offset_}, kMaxBytesPerCall,
+                        std::move(on_reply));
 }
 
 }  // namespace vrlog::replica

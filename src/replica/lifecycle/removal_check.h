@@ -33,6 +33,7 @@ class RemovalCheck {
 
   const ReplicaContext& context_;
   const HostedReplica& replica_;
+  HistoryVerifier verifier_{context_.caller, replica_.get_group()};
   // Later records are written during the round, from entries whose checksums were just verified.
   Offset end_offset_;
   MonotonicTime round_start_time_;

@@ -1,5 +1,6 @@
 #include "base/log.h"
 #include "base/probe.h"
+#include "replica/history/replica_archive.h"
 #include "replica/lifecycle/replica_set.h"
 #include "storage/replica_files.h"
 
@@ -25,7 +26,8 @@ Result<> ReplicaSet::open_replicas(std::vector<storage::RecoveredReplica> recove
     if (!replica.is_usable()) {
       // Its replacement would delete segments of which no peer has a copy.
       if (marker) {
-        TRY(SurvivingLog(replica).write_archive(disk, path, false));
+        TRY(ReplicaArchive::capture_surviving_log(SurvivingLog(replica), /*is_unverified=*/false)
+                .write_files(disk, path));
         replica = {
             .group = replica.group, .state = format::DurableState{}, .is_moved = replica.is_moved};
       }

@@ -1,7 +1,7 @@
 #include "replica/lifecycle/standby_replicas.h"
 
 #include "base/log.h"
-#include "storage/superseded_replicas.h"
+#include "replica/history/replica_archive.h"
 
 namespace vrlog::replica {
 
@@ -68,12 +68,8 @@ void StandbyReplicas::remove_standby(Standby& standby) {
     standbys_.erase(group);
     on_removed_(group);
   };
-  set.get_context().store.submit_replica_work(
-      group,
-      [learner = std::move(standby.learner)](io::Disk& disk, const std::string& path) {
-        return storage::archive_recovered_replica(disk, path, learner);
-      },
-      [group, &set, on_removed] {
+  ReplicaArchive::capture_superseded_replica(standby.learner)
+      .submit_write(set.get_context().store, group, [group, &set, on_removed] {
         if (!set.is_closing()) set.delete_superseded_copy(group, {.is_archived = true}, on_removed);
       });
 }

@@ -7,13 +7,15 @@
 
 namespace vrlog::replica {
 
-Result<> release_superseded_copy(io::Disk& disk, const std::string& path, const storage::RecoveredReplica& replica,
+Result<> release_superseded_copy(io::Disk& disk, const std::string& path,
+                                 const storage::RecoveredReplica& replica,
                                  const storage::SupersededReplica& evidence) {
-  SupersededCopy copy{.is_empty = evidence.is_empty, .is_replaced = evidence.is_replaced,
+  SupersededCopy copy{.is_empty = evidence.is_empty,
+                      .is_replaced = evidence.is_replaced,
                       .is_forked = TRY(storage::read_fork_marker(disk, path)).has_value()};
   const bool should_archive = std::holds_alternative<step::Archive>(plan_lifecycle_step(copy));
-  log_info("event=replica_superseded path={:?} is_archived={}", path,
-           should_archive && !TRY(storage::list_names(disk, path)).empty());
+  const bool is_archived = should_archive && !TRY(storage::list_names(disk, path)).empty();
+  log_info("event=replica_superseded path={:?} is_archived={}", path, is_archived);
   if (should_archive) {
     TRY(ReplicaArchive::capture_superseded_replica(replica).write_files(disk, path));
     copy.is_archived = true;

@@ -62,11 +62,10 @@ void UnusableSegments::survey_members(const format::Membership* membership) {
   }
   for (const NodeId node : members) {
     if (node == context_.options.node_id || readable_end_ == Offset{0}) continue;
-    auto on_reply = [this, node](const Result<ReadRecords::Reply>& reply) {
-      if (member_ends_.contains(node)) member_ends_[node] = reply ? reply->stored.end : Offset{0};
+    auto on_reply = [this, node](const Result<vsr::OffsetRange>& stored) {
+      if (member_ends_.contains(node)) member_ends_[node] = stored ? stored->end : Offset{0};
     };
-    context_.caller.call_replica(node, group_, ReadRecords{.start = Offset{INT64_MAX}},
-                                 lifetime_->guard_callback(on_reply));
+    verifier_->read_stored_range(node, on_reply);
   }
 }
 
@@ -112,12 +111,10 @@ void UnusableSegments::continue_pass() {
   }
   context_.limiter.acquire_permit(lifetime_->guard_callback([this](TransferLimiter::Permit permit) {
     permit_ = std::move(permit);
-    context_.caller.call_replica(
-        primary_, group_, ReadRecords{.start = Offset{INT64_MAX}},
-        lifetime_->guard_callback([this](const Result<ReadRecords::Reply>& reply) {
-          if (!reply) return stop_pass();
-          read_chunk(reply->stored);
-        }));
+    verifier_->read_stored_range(primary_, [this](const Result<vsr::OffsetRange>& stored) {
+      if (!stored) return stop_pass();
+      read_chunk(*stored);
+    });
   }));
 }
 
@@ -140,16 +137,16 @@ void UnusableSegments::read_chunk(vsr::OffsetRange primary_range) {
 void UnusableSegments::compare_chunk(Bytes batches, Offset primary_end) {
   batches = batches.first(storage::measure_batches_before(batches, primary_end));
   if (batches.empty()) return wait_for_primary(Verdict::kDifferent);
-  const ChecksumRecords::Reply expected{.end = storage::check_batch_sequence(batches).value().end,
-                                        .checksum = storage::checksum_batches(batches, {})};
-  const vsr::OffsetRange range{pending_ranges_.front().start, expected.end};
-  auto on_reply = [this, range, expected](const Result<ChecksumRecords::Reply>& reply) {
-    if (reply && *reply != expected) return report_verdict(Verdict::kDifferent);
-    if (!reply && range.start >= single_batch_end_) {
+  const vsr::OffsetRange range{pending_ranges_.front().start,
+                               storage::check_batch_sequence(batches).value().end};
+  auto on_compared = [this, range](const Result<Ancestry>& ancestry) {
+    if (ancestry == Ancestry::kForked) return report_verdict(Verdict::kDifferent);
+    const bool is_shared = ancestry == Ancestry::kShared;
+    if (!is_shared && range.start >= single_batch_end_) {
       single_batch_end_ = range.end;
       return continue_pass();
     }
-    if (!reply) {
+    if (!is_shared) {
       if (unreadable_ranges_.empty() || unreadable_ranges_.back().end < range.start)
         unreadable_ranges_.push_back(range);
       unreadable_ranges_.back().end = std::max(unreadable_ranges_.back().end, range.end);
@@ -157,9 +154,7 @@ void UnusableSegments::compare_chunk(Bytes batches, Offset primary_end) {
     pending_ranges_.front().start = range.end;
     continue_pass();
   };
-  context_.caller.call_replica(primary_, group_,
-                               ChecksumRecords{.range = range, .max_size = UINT64_MAX},
-                               lifetime_->guard_callback(on_reply));
+  verifier_->compare_digest(primary_, {range, storage::checksum_batches(batches, {})}, on_compared);
 }
 
 // The primary may not have applied the replica's last entries yet.
@@ -172,41 +167,37 @@ void UnusableSegments::wait_for_primary(Verdict verdict) {
 }
 
 void UnusableSegments::compare_log() {
-  auto on_range = [this](const Result<ReadRecords::Reply>& reply) {
-    if (!reply) return stop_pass();
+  auto on_range = [this](const Result<vsr::OffsetRange>& stored) {
+    if (!stored) return stop_pass();
     const Offset start = segments_ ? segments_->get_range().end : Offset{};
-    compare_later_records(std::max(start, reply->stored.start));
+    compare_later_records(std::max(start, stored->start));
   };
-  auto on_lineage = [this, on_range](const Result<ExchangeLineages::Reply>& reply) {
-    if (!reply && reply.error().code != ErrorCode::kUnsupportedVersion) return stop_pass();
-    const Ancestry ancestry = log_.compare_lineage(reply ? reply->lineage : Lineage{});
-    // A shared lineage does not prove that the primary can read the records.
-    if (ancestry == Ancestry::kShared && !salvage_reader_)
-      return report_verdict(Verdict::kRedundant);
+  auto on_compared = [this, on_range](const Result<HistoryVerifier::LineageComparison>& lineages) {
+    if (!lineages) return stop_pass();
+    // An empty log is a prefix of every other, also of one without a lineage.
+    const Ancestry ancestry = lineages->peer_head ? lineages->ancestry : log_.compare_lineage({});
     if (ancestry == Ancestry::kForked) return report_verdict(Verdict::kDifferent);
-    if (!salvage_reader_) return reply ? compare_commit() : report_verdict(Verdict::kUnverified);
-    context_.caller.call_replica(primary_, group_, ReadRecords{.start = Offset{INT64_MAX}},
-                                 lifetime_->guard_callback(on_range));
+    // A shared lineage does not prove that the primary can read the records.
+    if (salvage_reader_) return verifier_->read_stored_range(primary_, on_range);
+    if (ancestry == Ancestry::kShared) return report_verdict(Verdict::kRedundant);
+    if (!lineages->peer_head) return report_verdict(Verdict::kUnverified);
+    compare_commit();
   };
-  context_.caller.call_replica(primary_, group_,
-                               ExchangeLineages{.caller = context_.options.node_id},
-                               lifetime_->guard_callback(on_lineage));
+  verifier_->compare_lineage(log_, primary_, on_compared);
 }
 
 // The durable record names the last entry of a lost checkpoint, which had the lineage.
 void UnusableSegments::compare_commit() {
   const format::EntryId commit = log_.get_commit();
-  auto on_reply = [this, commit](const Result<ExchangeLineages::Reply>& reply) {
-    if (!reply) return stop_pass();
-    if (reply->lineage.head.op < commit.op) return wait_for_primary(Verdict::kDifferent);
-    const Ancestry ancestry = log_.compare_lineage(reply->lineage);
+  auto on_lineage = [this, commit](const Result<std::optional<Lineage>>& reply) {
+    const std::optional<Lineage> lineage = reply.value_or(std::nullopt);
+    if (!lineage) return stop_pass();
+    if (lineage->head.op < commit.op) return wait_for_primary(Verdict::kDifferent);
+    const Ancestry ancestry = log_.compare_lineage(*lineage);
     if (ancestry == Ancestry::kUnknown) return report_verdict(Verdict::kUnverified);
     report_verdict(ancestry == Ancestry::kShared ? Verdict::kRedundant : Verdict::kDifferent);
   };
-  context_.caller.call_replica(
-      primary_, group_,
-      ExchangeLineages{context_.options.node_id, {.base = commit.op, .head = commit}},
-      lifetime_->guard_callback(on_reply));
+  verifier_->read_lineage(primary_, {.base = commit.op, .head = commit}, on_lineage);
 }
 
 // Compares the batches behind damage in the last segment, in the checkpoint log and in the WAL.
@@ -216,16 +207,13 @@ void UnusableSegments::compare_later_records(Offset start) {
     if (local->damage_end) return compare_later_records(*local->damage_end);
     if (local->batches.empty()) return report_verdict(Verdict::kRedundant);
     const storage::OffsetInterval range = storage::check_batch_sequence(local->batches).value();
-    const ChecksumRecords::Reply expected{
-        .end = range.end, .checksum = storage::checksum_batches(local->batches, {})};
-    context_.caller.call_replica(
-        primary_, group_,
-        ChecksumRecords{.range = {range.start, range.end}, .max_size = UINT64_MAX},
-        lifetime_->guard_callback([=, this](const Result<ChecksumRecords::Reply>& reply) {
-          if (!reply) return wait_for_primary(Verdict::kUnverified);
-          if (*reply != expected) return report_verdict(Verdict::kUnverified);
-          compare_later_records(range.end);
-        }));
+    const vsr::RecordDigest digest{{range.start, range.end},
+                                   storage::checksum_batches(local->batches, {})};
+    verifier_->compare_digest(primary_, digest, [this, range](const Result<Ancestry>& ancestry) {
+      if (!ancestry) return wait_for_primary(Verdict::kUnverified);
+      if (*ancestry != Ancestry::kShared) return report_verdict(Verdict::kUnverified);
+      compare_later_records(range.end);
+    });
   };
   queue_->submit_job([reader = salvage_reader_,
                       start](io::Disk& disk) { return reader->read_records(disk, start); },
@@ -286,6 +274,7 @@ void UnusableSegments::serve_call(const CallArguments& arguments, CallCallback o
 
 void UnusableSegments::close_segments(Task on_closed) {
   lifetime_.reset();
+  verifier_.reset();
   permit_.reset();
   is_donor_ = false;
   salvage_reader_.reset();

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "replica/history/history_verifier.h"
 #include "replica/lifecycle/lifecycle_facts.h"
 #include "replica/lifecycle/unusable_replica_reader.h"
 #include "replica/replica_context.h"
@@ -78,6 +79,8 @@ class UnusableSegments final : storage::SegmentListener {
   // Only the jobs of queue_ use it.
   std::shared_ptr<UnusableReplicaReader> salvage_reader_;
   SurvivingLog log_;
+  // Absent after close_segments.
+  std::optional<HistoryVerifier> verifier_{std::in_place, context_.caller, group_};
   // Absent until survey_members has read it.
   std::optional<Offset> readable_end_;
   bool is_reading_end_ = false;

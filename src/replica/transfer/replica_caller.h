@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/completion.h"
 #include "io/event_loop.h"
 #include "net/peer_sender.h"
 #include "replica/transfer/messages.h"
@@ -25,6 +26,8 @@ class ReplicaCaller {
         peers_(peers),
         call_local_(std::move(call_local)) {}
 
+  NodeId get_node_id() const { return node_id_; }
+
   // Calls on_done exactly once, and never inside this call. A call that is newer than the format
   // level is sent if both builds read it, and otherwise fails with kUnsupportedVersion.
   template <typename Arguments>
@@ -40,6 +43,25 @@ class ReplicaCaller {
                    on_done(make_call_error(node, *result));
                  }
                });
+  }
+
+  // Reports the replies in the order of nodes, or the last error.
+  template <typename Arguments>
+  void call_replicas(const std::vector<NodeId>& nodes, GroupId group, const Arguments& arguments,
+                     Function<void(Result<std::vector<typename Arguments::Reply>>)> on_done) {
+    using Reply = typename Arguments::Reply;
+    const auto replies = std::make_shared<Result<std::vector<Reply>>>(tl::in_place, nodes.size());
+    const Completion completion(
+        [replies, on_done = std::move(on_done)]() mutable { on_done(std::move(*replies)); });
+    for (std::size_t index = 0; index < nodes.size(); ++index) {
+      auto on_reply = [=, finish_part = completion.add_part()](const Result<Reply>& reply) mutable {
+        if (!reply) *replies = tl::make_unexpected(reply.error());
+        if (*replies) (**replies)[index] = *reply;
+        finish_part();
+      };
+      call_replica(nodes[index], group, arguments, std::move(on_reply));
+    }
+    completion.seal_parts();
   }
 
   // Reports true only if node answers that it runs no replica of group.

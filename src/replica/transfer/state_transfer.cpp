@@ -53,8 +53,7 @@ void StateTransfer::verify_stored_records(Offset donor_end) {
     if (ancestry == Ancestry::kForked) return verify_stored_records(donor_end);
     read_chunk();
   };
-  replica_.get_fork_monitor().get_comparer().compare_last_records(donor_, end,
-                                                                  make_step<Ancestry>(on_compared));
+  replica_.get_fork_monitor().compare_last_records(donor_, end, make_step<Ancestry>(on_compared));
 }
 
 // A member that catches up, and the learner that refills one, restore the group's redundancy.
