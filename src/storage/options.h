@@ -6,9 +6,13 @@
 
 #include "base/time.h"
 #include "format/support.h"
+#include "io/disk.h"
 #include "io/volatile_memory.h"
 
 namespace vrlog::storage {
+
+struct RecoveredReplica;
+struct SupersededReplica;
 
 inline constexpr std::uint64_t kMinWalSize = 128 << 10;
 
@@ -64,6 +68,10 @@ struct DirectoryOptions {
   bool has_voting_predecessor = false;
   // A process that keeps a witness has just released the directory, so it has stayed mounted.
   bool has_witnessing_predecessor = false;
+  // Returns once the superseded replica at path may be deleted. Several directories need it.
+  Result<> (*release_superseded)(io::Disk& disk, const std::string& path,
+                                 const RecoveredReplica& replica,
+                                 const SupersededReplica& evidence) = nullptr;
 };
 
 }  // namespace vrlog::storage
