@@ -18,10 +18,27 @@
 - **The same mistake elsewhere:** An undelete did not notice a replaced topic that 1.4.0 had deleted, once that was purged. The purge now marks the predecessors too.
 - **Cost:** Up to 2.3 KB in the metadata, and in the delta of each purge.
 
+## Names that were forgotten
+
+A full list of released names now matches every name, instead of dropping the oldest. That needs no new state, unlike a Bloom filter, and errs only by refusing
+a commit with the epoch of another cluster. `merge_definitions` keeps the names of both histories, and a rename marks the predecessors.
+
+## A member's commit without an epoch
+
+The coordinator remembers which topics had the subscribed names when a generation began (`GenerationTopics`). Once one of them is deleted, a commit without an epoch
+for any other topic is ambiguous.
+
+| Option | Result |
+|---|---|
+| Rebalance at the deletion | Rejected on paper. Clients with epochs follow a recreation from its start today; a rebalance would reset them, by default to the end. |
+| Refuse the ambiguous commit, and rebalance | Rejected on paper. The members find no commit, and those with the default policy skip what arrives during the rebalance. |
+| **The same, but store offset 0 where the new topic has no commit** | Chosen. The group can repeat records of the new topic, and skips none. |
+
+The set is in the primary's memory, so it needs no format. Tests: `tests/unit/kafka/recreated_topic_test.cpp`, and a kafka-python member in `test_consumer_without_epochs_in_recreated_topic.py`.
+
 ## What remains
 
-- Formats below 7, and a purge by 1.4.0.
-- A commit without an epoch, which is the expected failure. Its bytes equal those of a valid commit.
-- A name that precedes the last 256, and a topic that a mirror creates after a purge.
-- Two cases of the `names` tester, for which no fix was tried: `merge_definitions` drops the released names of the merged copy, and `restore_topic` marks no predecessor
-  when it renames a topic that 1.4.0 deleted.
+- Formats below 7, and a topic that a mirror creates after a purge.
+- A commit without an epoch and without a member, which is the expected failure. Its bytes equal those of a valid commit.
+- A member's commit if the coordinator changed between the deletion and that commit. A field in `GroupRecord` would close this; it was not built.
+- A cooperative member without epochs, which keeps its position in a rebalance.

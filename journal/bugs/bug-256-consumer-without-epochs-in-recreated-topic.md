@@ -1,10 +1,10 @@
-# Bug 256: kafka-python skips the first records of a recreated topic (open)
+# Bug 256: kafka-python skips the first records of a recreated topic (partly open)
 
 - **Found by** a tester, once. It repeats whenever the new topic has reached the consumer's position before its next Fetch.
 - **Symptom:** A consumer that had read 3 records of the old topic got only the last 3 of the new topic's 6, with no error.
 - **Cause:** kafka-python 2.0.2 fetches by name and offset. It sends neither a topic ID nor a leader epoch, by which
   [other clients](../design/leader-epochs-of-recreated-topics.md) follow a recreation.
-- **Test:** `tests/process/consumers/test_consumer_without_epochs_in_recreated_topic.py`, an expected failure.
+- **Test:** `tests/process/consumers/test_consumer_without_epochs_in_recreated_topic.py`. The case with a new connection is an expected failure.
 
 ## Why no complete fix is possible
 
@@ -16,7 +16,9 @@ This holds while a new topic starts at offset 0, as in Kafka. It also covers a t
 2. **No response could correct it.** In the source of kafka-python 2.0.2, `PartitionRecords` drops the records below the requested offset. Only
    `OFFSET_OUT_OF_RANGE` moves the position, by `auto_offset_reset`. Its default is `latest`, which would skip all 6 records instead of 3.
 
-Neither point covers a consumer that keeps its connection and resets to `earliest`, like that of the test. No fix for it was tried.
+Neither point covers a consumer that keeps its connection and resets to `earliest`, like that of the test. `FetchHistory` now keeps each partition's last position by
+name, and answers `OFFSET_OUT_OF_RANGE` once if a Fetch without an epoch continues that position in another topic. Refusing every first Fetch after the change was rejected: it
+would also reset a consumer that has just been assigned a valid commit of the new topic. A group member is also covered by [its next commit](bug-165-late-commit-to-recreated-topic.md).
 
 A new topic could avoid both by starting above the old one's end. That was rejected on paper: a mirror target must have its source's offsets,
 the end is unknown after `--purge --force`, and a consumer that lagged would get a gap or the reset of point 2.

@@ -57,6 +57,16 @@ std::vector<std::string> load_released_name_hashes(const TopicSettings& control_
   return absl::StrSplit(found->second, ',');
 }
 
+void add_released_name_hashes(const std::vector<std::string>& added,
+                              TopicSettings& control_settings) {
+  std::vector<std::string> hashes = load_released_name_hashes(control_settings);
+  for (const std::string& hash : added) {
+    if (hashes.size() < kMaxReleasedNameCount && std::ranges::count(hashes, hash) == 0)
+      hashes.push_back(hash);
+  }
+  if (!hashes.empty()) control_settings[kReleasedNamesKey] = join_values(hashes, ",");
+}
+
 }  // namespace
 
 std::string make_deleted_name_prefix(std::string_view name) {
@@ -127,19 +137,19 @@ void store_previous_name(std::string_view name, TopicSettings& settings) {
 }
 
 bool has_released_name(const TopicSettings& control_settings, std::string_view name) {
-  return std::ranges::count(load_released_name_hashes(control_settings), hash_name(name)) > 0;
+  const std::vector<std::string> hashes = load_released_name_hashes(control_settings);
+  return hashes.size() >= kMaxReleasedNameCount || std::ranges::count(hashes, hash_name(name)) > 0;
 }
 
 void add_released_names(const std::vector<std::string_view>& names,
                         TopicSettings& control_settings) {
-  std::vector<std::string> hashes = load_released_name_hashes(control_settings);
-  for (const std::string_view name : names) {
-    std::string hash = hash_name(name);
-    std::erase(hashes, hash);
-    if (hashes.size() >= kMaxReleasedNameCount) hashes.erase(hashes.begin());
-    hashes.push_back(std::move(hash));
-  }
-  control_settings[kReleasedNamesKey] = join_values(hashes, ",");
+  std::vector<std::string> hashes(names.size());
+  std::ranges::transform(names, hashes.begin(), hash_name);
+  add_released_name_hashes(hashes, control_settings);
+}
+
+void merge_released_names(const TopicSettings& source_settings, TopicSettings& control_settings) {
+  add_released_name_hashes(load_released_name_hashes(source_settings), control_settings);
 }
 
 std::int64_t get_enforced_limit(const TopicSettings& settings, std::string_view name) {

@@ -55,12 +55,14 @@ void store_shared_epochs(bool has_shared_epochs, TopicSettings& settings);
 std::optional<std::string> load_previous_name(const TopicSettings& settings);
 void store_previous_name(std::string_view name, TopicSettings& settings);
 
-// The settings of kControlTopic hold a checksum of each of the last names that a purge or a rename
-// has released. The limit bounds the size of that topic's definition, which is never split.
+// The settings of kControlTopic hold a checksum of each name that a purge or a rename
+// has released. The limit bounds the size of that topic's definition, which is never split. Once it
+// is reached, every name counts as released.
 inline constexpr std::size_t kMaxReleasedNameCount = 256;
 bool has_released_name(const TopicSettings& control_settings, std::string_view name);
 void add_released_names(const std::vector<std::string_view>& names,
                         TopicSettings& control_settings);
+void merge_released_names(const TopicSettings& source_settings, TopicSettings& control_settings);
 
 // Returns the limit that partitions apply now for "retention.ms" or "retention.bytes".
 std::int64_t get_enforced_limit(const TopicSettings& settings, std::string_view name);

@@ -197,6 +197,7 @@ Result<Json> create_topic(ClusterView& view, const Arguments& arguments) {
   TRY(apply_arguments(view, arguments, topic));
   const std::uint32_t partition_count =
       TRY(arguments.get_value<std::uint32_t>("partitions", get_default_partition_count(metadata)));
+  if (!view.topic_timers.first_created_topic) view.topic_timers.first_created_topic = topic.id;
   return store_topic(view, topic, partition_count, TRY(arguments.get_value("dry_run", false)),
                      arguments.find_json("assignments"));
 }

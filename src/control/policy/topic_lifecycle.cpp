@@ -1,5 +1,6 @@
 #include "control/policy/topic_lifecycle.h"
 
+#include "base/epoch_clock.h"
 #include "base/log.h"
 #include "control/policy/health.h"
 #include "control/policy/mirror_targets.h"
@@ -17,17 +18,27 @@ constexpr std::int32_t kLeaderEpochMargin = 100;
 // Leaves half of the range to view changes.
 constexpr LeaderEpoch kMaxMinLeaderEpoch{INT32_MAX / 2};
 
-// A new control primary has no report of a partition until that has a primary.
+// Returns an estimate from above if a partition has not reported to this control primary.
 LeaderEpoch get_highest_leader_epoch(const ClusterView& view, const Topic& topic) {
-  LeaderEpoch epoch = topic.min_leader_epoch;
-  if (topic.config.deletion) epoch = std::max(epoch, topic.config.deletion->leader_epoch);
+  const LeaderEpoch stored_epoch =
+      topic.config.deletion ? topic.config.deletion->leader_epoch : LeaderEpoch{};
+  LeaderEpoch epoch = std::max(topic.min_leader_epoch, stored_epoch);
+  bool has_unreported_partition = false;
   for (GroupId group{topic.id}; group.partition < topic.partitions.size(); ++group.partition) {
-    if (const GroupObservation* report = view.find_last_report(group))
-      epoch = std::max(epoch, report->leader_epoch);
-    if (const LeaderInfo* leader = view.leaders ? view.leaders->find_leader(group) : nullptr)
-      epoch = std::max(epoch, leader->leader_epoch);
+    const GroupObservation* report = view.find_last_report(group);
+    const LeaderInfo* leader = view.leaders ? view.leaders->find_leader(group) : nullptr;
+    if (report != nullptr) epoch = std::max(epoch, report->leader_epoch);
+    if (leader != nullptr) epoch = std::max(epoch, leader->leader_epoch);
+    has_unreported_partition |= report == nullptr && leader == nullptr;
   }
-  return epoch;
+  const TopicTimers& timers = view.topic_timers;
+  // Clients see no epoch after the one that the deletion has stored.
+  if (!has_unreported_partition || stored_epoch > LeaderEpoch{} ||
+      (timers.first_created_topic && topic.id >= *timers.first_created_topic))
+    return epoch;
+  // A restore can have raised the partition to the clock and one margin.
+  constexpr std::int32_t kMargin = kLostEpochMargin;
+  return std::max(epoch, get_clock_epoch(timers.wall_time) + kMargin) + kMargin;
 }
 
 LeaderEpoch get_unused_leader_epoch(const ClusterView& view, const Topic& topic) {
@@ -88,8 +99,9 @@ void change_deletion(ClusterView& view, const Topic& topic, const TopicDeletion&
   view.change_metadata({.topics = {make_deleted_definition(view, topic, deletion)}});
 }
 
-// Precedes the deletion of successor, and its removal, because release 1.4 may have deleted it. A
-// node that boots after its purge would not know that it has had the name of those topics.
+// Precedes the deletion of successor, and its removal or renaming, because release 1.4 may have
+// deleted it. A node that boots after its purge would not know that it has had the name of those
+// topics.
 void mark_deleted_predecessors(ClusterView& view, const Topic& successor) {
   const std::optional<TopicDeletion>& deletion = successor.config.deletion;
   for (const auto& topic :
@@ -265,6 +277,7 @@ void restore_topic(ClusterView& view, const Topic& topic, const std::string& nam
   TopicDefinition restored = topic;
   const bool is_renamed = name != get_original_name(topic.name);
   if (is_renamed) {
+    mark_deleted_predecessors(view, topic);
     store_previous_name(get_original_name(topic.name), restored.settings);
     MetadataDelta delta = make_released_names_delta(view.get_metadata(), {topic.id});
     // The next topic of the old name starts above the epochs of this one.

@@ -59,6 +59,7 @@ TopicDefinition merge_definitions(const Topic& known, const Topic& copied) {
     topic.replica_count = known.replica_count;
     topic.settings = known.settings;
     copy_cluster_settings(copied.settings, topic.settings);
+    merge_released_names(copied.settings, topic.settings);
   } else {
     extend_retention_delay(known.settings, topic.settings);
   }

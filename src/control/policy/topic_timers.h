@@ -19,6 +19,9 @@ struct TopicTimers {
   // so nothing is deleted early.
   Duration run_time{};
   std::optional<MonotonicTime> last_tick_time;
+  WallTime wall_time;
+  // This primary has created the topics from this ID on, so it has missed none of their reports.
+  std::optional<TopicId> first_created_topic;
   std::map<TopicId, DeletionTimer> deletions;
   // The run_time at which each delay of a shorter retention started.
   std::map<TopicId, Duration> retention_start_times;

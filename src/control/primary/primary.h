@@ -88,6 +88,7 @@ class Primary {
 
   void refresh_view() {
     view_.now = loop_.get_monotonic_time();
+    view_.topic_timers.wall_time = loop_.get_wall_time();
     view_.entry_format_version = host_.get_format_version();
   }
   ReplyBody make_admin_reply(const Result<std::string>& result) const;

@@ -77,4 +77,18 @@ bool FetchHistory::claim_redirection(GroupId group, MonotonicTime start_time) {
   return is_new || std::exchange(entry->second, start_time) != start_time;
 }
 
+bool FetchHistory::claim_foreign_position(std::string_view topic_name, GroupId group,
+                                          Offset offset) {
+  if (positions_.size() > kMaxPartitionCount) positions_.clear();
+  const Position position{group.topic, offset};
+  const auto entry = positions_.try_emplace(
+      {std::hash<std::string_view>{}(topic_name), group.partition}, position);
+  const Position previous = std::exchange(entry.first->second, position);
+  if (previous.topic == group.topic || offset == Offset{0} || offset < previous.offset)
+    return false;
+  // An offset that the other topic has not reached comes from a seek or a commit.
+  const auto old_partition = partitions_.find(GroupId{previous.topic, group.partition});
+  return old_partition != partitions_.end() && offset <= old_partition->second.offsets.end_offset;
+}
+
 }  // namespace vrlog::kafka

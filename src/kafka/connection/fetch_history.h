@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <string_view>
 
 #include "base/buffer.h"
 #include "base/ids.h"
@@ -38,6 +39,10 @@ class FetchHistory {
   // Returns false if the client has already been redirected for group since start_time.
   bool claim_redirection(GroupId group, MonotonicTime start_time);
 
+  // For a Fetch that names its topic, and has no leader epoch. Returns true, once, if offset
+  // continues this connection's position in another topic of that name.
+  bool claim_foreign_position(std::string_view topic_name, GroupId group, Offset offset);
+
  private:
   // Each size rises at once and falls gradually, because only an underestimate wastes a read.
   struct TopicSizes {
@@ -51,12 +56,19 @@ class FetchHistory {
     MonotonicTime silence_start = MonotonicTime::max();
   };
 
+  struct Position {
+    TopicId topic;
+    Offset offset;
+  };
+
   PartitionOffsets& get_partition(GroupId group);
 
   absl::flat_hash_map<TopicId, TopicSizes> topics_;
   absl::flat_hash_map<GroupId, PartitionOffsets> partitions_;
   Duration max_query_latency_{};
   std::map<GroupId, MonotonicTime> redirections_;
+  // The latest Fetch by the hash of the topic's name and the index of the partition.
+  absl::flat_hash_map<std::pair<std::size_t, std::uint32_t>, Position> positions_;
 };
 
 }  // namespace vrlog::kafka

@@ -123,6 +123,11 @@ class FetchOperation final : public FetchWaits::Listener,
       if (error == kNoError && call_->get_connection().get_hints().should_refuse_fetch(group)) {
         error = kNotLeaderOrFollower;
       }
+      // The client's own reset policy then applies, as if the new topic were still shorter.
+      if (error == kNoError && call_->frame.version < 13 && query.current_leader_epoch < 0 &&
+          history_->claim_foreign_position(topic.name, group, Offset(query.fetch_offset))) {
+        error = kOffsetOutOfRange;
+      }
       if (error != kNoError) {
         results.push_back({.index = query.index});
         set_error(group, error, results.back());

@@ -31,7 +31,8 @@ AssignmentFollower::AssignmentFollower(const Dependencies& dependencies, const R
     : dependencies_(dependencies),
       founding_proof_(resources.founding_proof),
       coordinator_type_(resources.loop,
-                        std::bind_front(&AssignmentFollower::get_topic_status, this)),
+                        std::bind_front(&AssignmentFollower::get_topic_status, this),
+                        std::bind_front(&AssignmentFollower::find_topic_id, this)),
       replicas_({.options = dependencies.options,
                  .network = dependencies.network,
                  .caller = dependencies.caller,
@@ -131,6 +132,11 @@ void AssignmentFollower::report_problems(std::map<GroupId, std::string> changes)
   dependencies_.node.call_agent([changes = std::move(changes)](control::Agent& agent) {
     for (const auto& [group, reason] : changes) agent.report_replica_problem(group, reason);
   });
+}
+
+std::optional<TopicId> AssignmentFollower::find_topic_id(const std::string& name) const {
+  const control::Topic* topic = metadata_ ? metadata_->find_topic(name) : nullptr;
+  return topic != nullptr ? std::optional(topic->id) : std::nullopt;
 }
 
 kafka::TopicStatus AssignmentFollower::get_topic_status(GroupId coordinator, TopicId id) const {

@@ -1,24 +1,23 @@
 #include "node/assignment/lost_epochs.h"
 
+#include "base/epoch_clock.h"
 #include "partition/command.h"
-#include "replica/host/min_leader_epoch.h"
 
 namespace vrlog::node {
 namespace {
 
-constexpr std::chrono::sys_days kClockOrigin = std::chrono::year(2026) / 1 / 1;
 // The highest format of the first release that derives a leader epoch from the view.
 constexpr FormatVersion kFirstSkippingVersion{7};
 
 }  // namespace
 
 View choose_view_after_loss(LeaderEpoch known_epoch, FormatVersion version, WallTime now) {
-  std::int64_t epoch = known_epoch.value;
+  LeaderEpoch epoch = known_epoch;
   // Only the clock tells two restores of a whole cluster from the same backup apart.
   if (version >= partition::RaiseEpochCommand::kFirstVersion)
-    epoch = std::max(epoch,
-                     std::min<std::int64_t>((now - kClockOrigin) / 1s, replica::kMaxMinEpoch / 2));
-  return View{static_cast<std::uint32_t>(epoch) + replica::kLostEpochMargin};
+    epoch = std::max(epoch, get_clock_epoch(now));
+  // The margin covers the view changes that a restored control group has forgotten too.
+  return View{static_cast<std::uint32_t>(epoch.value) + kLostEpochMargin};
 }
 
 std::set<NodeId> list_members_without_epoch_skip(const control::ClusterMetadata& metadata,
@@ -33,8 +32,8 @@ std::set<NodeId> list_members_without_epoch_skip(const control::ClusterMetadata&
 }
 
 bool has_skipped_epochs(LeaderEpoch epoch, LeaderEpoch later_epoch) {
-  return std::cmp_greater_equal(later_epoch.value, replica::kLostEpochMargin) &&
-         std::cmp_greater(later_epoch - epoch, replica::kLostEpochMargin / 10);
+  return std::cmp_greater_equal(later_epoch.value, kLostEpochMargin) &&
+         std::cmp_greater(later_epoch - epoch, kLostEpochMargin / 10);
 }
 
 }  // namespace vrlog::node

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/epoch_clock.h"
 #include "format/entry.h"
 
 // A consumer detects a truncation only if the records after it have a leader epoch above every lost
@@ -10,8 +11,6 @@
 // survives restarts, and applies to whichever member becomes the primary.
 namespace vrlog::replica {
 
-// Covers the view changes that a restored control group has forgotten too.
-inline constexpr std::uint32_t kLostEpochMargin = 10'000;
 // Leaves room for later view changes.
 inline constexpr std::uint32_t kMaxMinEpoch = 2'000'000'000;
 

@@ -3,15 +3,18 @@
 import pytest
 
 from harness.scenarios.appends import append_values
+from harness.scenarios.leader_epochs import fetch_partition
 from harness.scenarios.restored_topics import (CommittedOffsetRequest, call_until_accepted,
                                                commit_position)
 from harness.symptoms import check_symptom
 from kafka import KafkaConsumer, TopicPartition
+from kafka.errors import CommitFailedError
 
 pytestmark = pytest.mark.bug(256)
 
+OFFSET_OUT_OF_RANGE = 1
 
-@pytest.mark.known_bug(256, is_race=True)
+
 def test_kafka_python_skips_no_record(start_fault_cluster, request):
     cluster = start_fault_cluster(1, 1, 1)
     append_values(cluster, 1, [b"old"])
@@ -23,8 +26,55 @@ def test_kafka_python_skips_no_record(start_fault_cluster, request):
     cluster.run_admin("topic", "delete", "events")
     cluster.create_topic("events", 1, 1)
     append_values(cluster, 1, [b"first", b"second"])
+    assert next(consumer).value == b"first"
+
+
+@pytest.mark.bug(165)
+def test_late_commit_of_kafka_python_member_skips_no_record(start_fault_cluster, request):
+    cluster = start_fault_cluster(1, 1, 1)
+    append_values(cluster, 1, [b"old"])
+    consumer = KafkaConsumer("events", group_id="billing", bootstrap_servers=cluster.bootstrap,
+                             auto_offset_reset="earliest", enable_auto_commit=False,
+                             api_version=(2, 1), consumer_timeout_ms=60_000)
+    request.addfinalizer(consumer.close)
+    assert next(consumer).value == b"old"
+    cluster.run_admin("topic", "delete", "events")
+    cluster.create_topic("events", 1, 1)
+    append_values(cluster, 1, [b"first", b"second"])
+    with pytest.raises(CommitFailedError):
+        consumer.commit()
+    assert next(consumer).value == b"first"
+
+
+@pytest.mark.parametrize("should_reconnect", [
+    False, pytest.param(True, marks=pytest.mark.known_bug(256))])
+def test_position_in_deleted_topic_is_out_of_range(start_fault_cluster, connect_client,
+                                                   should_reconnect):
+    cluster = start_fault_cluster(1, 1, 1)
+    append_values(cluster, 1, [b"old"])
+    client = connect_client(cluster, 1)
+    assert fetch_partition(client, 0, -1)[0] == 0
+    cluster.run_admin("topic", "delete", "events")
+    cluster.create_topic("events", 1, 1)
+    append_values(cluster, 1, [b"first", b"second"])
+    if should_reconnect:
+        client = connect_client(cluster, 1)
+    error, _ = fetch_partition(client, 1, -1)
     with check_symptom():
-        assert next(consumer).value == b"first"
+        assert error == OFFSET_OUT_OF_RANGE
+    assert fetch_partition(client, 1, -1)[0] == 0
+
+
+@pytest.mark.parametrize("offset", [0, 2])
+def test_other_offset_of_new_topic_is_served(start_fault_cluster, connect_client, offset):
+    cluster = start_fault_cluster(1, 1, 1)
+    append_values(cluster, 1, [b"old"])
+    client = connect_client(cluster, 1)
+    assert fetch_partition(client, 0, -1)[0] == 0
+    cluster.run_admin("topic", "delete", "events")
+    cluster.create_topic("events", 1, 1)
+    append_values(cluster, 1, [b"new"] * 3)
+    assert fetch_partition(client, offset, -1)[0] == 0
 
 
 @pytest.mark.known_bug(256)

@@ -5,7 +5,6 @@ import pytest
 from harness.commands import wait_until
 from harness.scenarios.appends import append_values
 from harness.scenarios.recreated_topics import fetch_first_epoch
-from harness.symptoms import check_symptom
 
 pytestmark = pytest.mark.bug(167)
 
@@ -63,9 +62,6 @@ def test_deletion_after_a_control_failover(cluster, connect_client):
     assert recreate_topic(cluster, connect_client, node_id) > EPOCH_MARGIN
 
 
-@pytest.mark.known_bug(167)
 def test_deletion_after_a_restart(cluster, connect_client):
     restart_without_replica(cluster)
-    epoch = recreate_topic(cluster, connect_client, 1)
-    with check_symptom():
-        assert epoch > EPOCH_MARGIN
+    assert recreate_topic(cluster, connect_client, 1) > EPOCH_MARGIN
