@@ -1,6 +1,6 @@
-"""Writes golden/format-N/ for each released format that has none, with the release that added it.
+"""Writes what golden/ lacks for a released format or a release, with that release's binary.
 
-    PYTHONPATH=tests python3 tests/harness/releases/golden_corpus.py
+    make build releases && PYTHONPATH=tests python3 -m harness.releases.golden_corpus
 """
 
 import contextlib
@@ -8,14 +8,20 @@ import tarfile
 import tempfile
 from pathlib import Path
 
-from harness.cluster import Cluster, destroy_cluster
-from harness.commands import run_command, wait_until
+from harness.cluster import destroy_cluster
+from harness.commands import VRLOG, run_command, wait_until
+from harness.faults.cluster import FaultCluster
 from harness.ports import BLOCK_SIZE, lock_ports
 from harness.releases.release_binaries import RELEASES, get_binary, list_formats
 
 # The oldest release of each format version.
 FIRST_RELEASES = {version: release["version"]
                   for release in reversed(RELEASES) for version in list_formats(release)}
+# The oldest release of a format has stored one node in golden/format-N/. Each of the others has
+# stored a cluster of CLUSTER_SIZE nodes in golden/release-VERSION/, at its highest format.
+LATER_RELEASES = {release["version"]: release["max_format_version"] for release in RELEASES
+                  if release["version"] not in FIRST_RELEASES.values()}
+CLUSTER_SIZE = 3
 # They fill more than one interval of a segment's index.
 LINES = [f"{index:0100}" for index in range(3000)]
 CONSUMED_COUNT = 5
@@ -28,18 +34,31 @@ def get_golden_path(version, name):
     return Path(__file__).parent / f"golden/format-{version}" / name
 
 
+def get_cluster_archive(release_version):
+    return Path(__file__).parent / f"golden/release-{release_version}/data.tar.xz"
+
+
+class GoldenCluster(FaultCluster):
+    """It runs `vrlog dev` of its own binary, because this build's refuses earlier releases."""
+    binary = VRLOG
+
+    def run_dev(self, command, *arguments, **options):
+        return run_command(self.binary, "dev", command, "--dir", self.directory, *arguments,
+                           **options)
+
+
 def consume_in_group(cluster, count):
     """Reads the next lines of the topic "lines" in a consumer group, and commits its offset."""
     return run_command("kcat", "-b", cluster.bootstrap, "-G", "readers", "-c", count, "-q",
                        "-X", "auto.offset.reset=earliest", "lines").stdout.split()
 
 
-def fill_node(cluster, version):
+def fill_cluster(cluster, version):
     """Uses every stored feature of version, and leaves both checkpoints and WAL entries."""
     # A release can add two formats, and a new cluster starts at the higher one.
     if cluster.query_admin("upgrade", "status")["format_floor"] > version:
         cluster.run_admin("upgrade", "revert", "--format-version", version)
-    cluster.create_topic("lines", replica_count=1, config={"retention.ms": -1})
+    cluster.create_topic("lines", 1, len(cluster.node_ids), config={"retention.ms": -1})
     cluster.run_admin("user", "set", "reader", "--password-file=/dev/stdin", input_text="password")
     cluster.run_admin("user", "grant", "reader", "read", "--prefix=lines")
     cluster.produce_lines("lines", LINES[:-2])
@@ -47,13 +66,13 @@ def fill_node(cluster, version):
     assert consume_in_group(cluster, CONSUMED_COUNT) == LINES[:CONSUMED_COUNT]
     if version >= 2:
         cluster.run_client("partition", "delete-records", "lines", 0, "--before=1")
-    cluster.run_dev("stop", 1)
-    cluster.run_dev("start", 1)
+    cluster.run_dev("stop", *cluster.node_ids)
+    cluster.run_dev("start", *cluster.node_ids)
     cluster.produce_lines("lines", LINES[-1:])
-    cluster.run_dev("kill", 1)
+    cluster.run_dev("kill", *cluster.node_ids)
 
 
-def check_node(cluster, version):
+def check_cluster(cluster, version):
     assert cluster.consume_lines("lines") == LINES[1 if version >= 2 else 0:]
     assert consume_in_group(cluster, 1) == [LINES[CONSUMED_COUNT]]
     assert cluster.query_admin("user", "list")["users"][0]["grants"][0]["right"] == "read"
@@ -61,15 +80,16 @@ def check_node(cluster, version):
 
 
 @contextlib.contextmanager
-def start_golden_node(directory, binary):
+def start_golden_cluster(directory, binary, node_count=1):
     def try_lock_ports():
         with contextlib.suppress(OSError):
             return lock_ports(BASE_PORT, BLOCK_SIZE)
 
     with wait_until(try_lock_ports, f"port {BASE_PORT}", timeout=300) as cleanup:
-        cluster = Cluster(Path(directory), BASE_PORT)
+        cluster = GoldenCluster(Path(directory), BASE_PORT)
+        cluster.binary = binary
         cleanup.callback(destroy_cluster, cluster)
-        cluster.run_dev("up", "--nodes=1", "--base-port", BASE_PORT, "--binary", binary,
+        cluster.run_dev("up", "--nodes", node_count, "--base-port", BASE_PORT,
                         "--set=profile=small",
                         *(f"--set={key}={value}" for key, value in SETTINGS.items()))
         yield cluster
@@ -80,13 +100,26 @@ def write_corpus(version, binary):
     for command in ("schemas", "samples"):
         get_golden_path(version, f"{command}.txt").write_text(
             run_command(binary, "format", command, version).stdout)
-    with tempfile.TemporaryDirectory() as path, start_golden_node(path, binary) as cluster:
-        fill_node(cluster, version)
+    with tempfile.TemporaryDirectory() as path, start_golden_cluster(path, binary) as cluster:
+        fill_cluster(cluster, version)
         with tarfile.open(get_golden_path(version, "data.tar.xz"), "w:xz") as archive:
             archive.add(cluster.get_data_directory(1), "data")
+
+
+def write_cluster_archive(release_version, version):
+    get_cluster_archive(release_version).parent.mkdir()
+    with (tempfile.TemporaryDirectory() as path,
+          start_golden_cluster(path, get_binary(release_version), CLUSTER_SIZE) as cluster):
+        fill_cluster(cluster, version)
+        with tarfile.open(get_cluster_archive(release_version), "w:xz") as archive:
+            for node_id in cluster.node_ids:
+                archive.add(cluster.get_data_directory(node_id), f"node-{node_id}/data")
 
 
 if __name__ == "__main__":
     for format_version, release_version in FIRST_RELEASES.items():
         if not get_golden_path(format_version, "").exists():
             write_corpus(format_version, get_binary(release_version))
+    for release_version, format_version in LATER_RELEASES.items():
+        if not get_cluster_archive(release_version).exists():
+            write_cluster_archive(release_version, format_version)

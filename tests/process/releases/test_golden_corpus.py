@@ -6,9 +6,11 @@ import tarfile
 import pytest
 
 from harness.commands import VRLOG, run_command
-from harness.releases.golden_corpus import (FIRST_RELEASES, SETTINGS, check_node, fill_node,
-                                            get_golden_path, start_golden_node)
+from harness.releases.golden_corpus import (CLUSTER_SIZE, FIRST_RELEASES, LATER_RELEASES, SETTINGS,
+                                            check_cluster, fill_cluster, get_cluster_archive,
+                                            get_golden_path, start_golden_cluster)
 from harness.releases.release_binaries import PREVIOUS_RELEASE, get_newest_format
+from harness.scenarios.restores import confirm_until_recovered
 
 for_each_released_format = pytest.mark.parametrize("version", sorted(FIRST_RELEASES))
 
@@ -33,25 +35,51 @@ def test_every_type_has_equal_bytes_and_values_in_all_builds(version):
     assert [output.count("\n") for output in outputs] == [samples.count("\n")]
 
 
+def replace_directories(cluster, archive_path, output_directory):
+    cluster.run_dev("kill", *cluster.node_ids)
+    for node_id in cluster.node_ids:
+        shutil.rmtree(cluster.get_data_directory(node_id))
+    with tarfile.open(archive_path) as archive:
+        archive.extractall(output_directory)
+
+
+def check_and_finalize(cluster, version):
+    check_cluster(cluster, version)
+    lines = cluster.consume_lines("lines")
+    cluster.produce_lines("lines", ["before"])
+    cluster.run_admin("upgrade", "finalize")
+    cluster.produce_lines("lines", ["after"])
+    assert cluster.consume_lines("lines") == [*lines, "before", "after"]
+    cluster.run_admin("cluster", "verify")
+
+
 @for_each_released_format
 def test_this_build_serves_the_golden_directory(tmp_path, version):
-    with start_golden_node(tmp_path, VRLOG) as cluster:
-        cluster.run_dev("kill", 1)
-        shutil.rmtree(cluster.get_data_directory(1))
-        with tarfile.open(get_golden_path(version, "data.tar.xz")) as archive:
-            archive.extractall(cluster.get_node_directory(1))
+    with start_golden_cluster(tmp_path, VRLOG) as cluster:
+        replace_directories(cluster, get_golden_path(version, "data.tar.xz"),
+                            cluster.get_node_directory(1))
         cluster.run_dev("up")
         cluster.wait_until_healthy()
-        check_node(cluster, version)
+        check_and_finalize(cluster, version)
+
+
+@pytest.mark.parametrize("release_version, version", LATER_RELEASES.items())
+def test_this_build_serves_the_cluster_of_each_other_release(tmp_path, release_version, version):
+    with start_golden_cluster(tmp_path, VRLOG, CLUSTER_SIZE) as cluster:
+        replace_directories(cluster, get_cluster_archive(release_version), cluster.directory)
+        cluster.run_dev("start")
+        # The nodes detect that their files are copies.
+        confirm_until_recovered(cluster)
+        check_and_finalize(cluster, version)
 
 
 @for_each_released_format
 def test_previous_release_serves_a_directory_of_this_build(start_cluster, version):
     cluster = start_cluster(1, "--binary", PREVIOUS_RELEASE, **SETTINGS)
     cluster.run_dev("roll", "--binary", VRLOG)
-    fill_node(cluster, version)
+    fill_cluster(cluster, version)
     cluster.run_dev("start", "--binary", PREVIOUS_RELEASE, 1)
-    check_node(cluster, version)
+    check_cluster(cluster, version)
 
 
 def test_newest_format_has_exactly_decodable_samples_of_every_type():
@@ -70,6 +98,6 @@ def test_newest_format_has_exactly_decodable_samples_of_every_type():
 
 def test_newest_format_can_fill_a_golden_directory(start_cluster):
     cluster = start_cluster(1, **SETTINGS)
-    fill_node(cluster, get_newest_format())
+    fill_cluster(cluster, get_newest_format())
     cluster.run_dev("start", 1)
-    check_node(cluster, get_newest_format())
+    check_cluster(cluster, get_newest_format())
