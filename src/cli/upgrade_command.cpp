@@ -80,8 +80,7 @@ Result<Json> call_revert(AdminCall& call) {
   // An unfinished revert can complete between two calls, which would lower the default version.
   if (!call.request.contains("format_version") && !call.request.contains("topics")) {
     const Json status = TRY(call.client.call_operation("upgrade.status"));
-    if (status.at("has_control_quorum") && status.at("format_floor") > format::kFormat1.value &&
-        status.contains("revert_format_version"))
+    if (status.at("has_control_quorum") && status.at("format_floor") > format::kFormat1.value)
       call.request["format_version"] = status.at("revert_format_version");
   }
   Result<Json> result = call_until_complete(call);

@@ -104,7 +104,8 @@ def measure_stored_record_size(start_release, format_version, **load_flags):
         "rate": 2000, "max_batch": 1, "producers": 200, **load_flags})
     if founder != VRLOG:
         cluster.roll_nodes(VRLOG)
-    cluster.wait_for_appends(3000)
+    # The saved last page of each partition adds up to 4 KiB, whatever the number of records.
+    cluster.wait_for_appends(15_000)
     record_count = cluster.finish_and_verify()["acknowledged_count"]
     cluster.run_dev("stop", 1)
     paths = cluster.get_data_directory(1).glob("**/segments/*")

@@ -55,9 +55,11 @@ def test_witness_from_before_a_process_without_one_is_no_proof(start_cluster, is
     backup.restore_data()
     for path, content in witnesses.items():
         path.write_bytes(content)
-    cluster.run_dev("start", "--binary", VRLOG, 1, 3)
-    wait_until(lambda: "event=freshness_awaited" in cluster.read_log(1), "node 1 to wait")
-    assert "has no witness" not in cluster.read_log(1)
+    log_size = len(cluster.read_log(1))
+    cluster.run_dev("start", 1, 3)
+    wait_until(lambda: "event=freshness_awaited" in cluster.read_log(1)[log_size:],
+               "node 1 to wait")
+    assert "has no witness" not in cluster.read_log(1)[log_size:]
     cluster.run_dev("start", 2)
     cluster.wait_until_healthy()
     assert cluster.consume_lines("events") == ["after the backup"]

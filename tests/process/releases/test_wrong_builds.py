@@ -11,13 +11,18 @@ TOO_NEW = get_defective_build("without-format-1")
 
 
 def expect_refused_start(cluster, binary, node_id):
-    """Returns the log. The data directory must be unchanged."""
+    """Returns the log. The data directory must be unchanged, or still count as empty."""
     directory = cluster.get_data_directory(node_id)
     expected_hashes = hash_directory(directory)
     config = cluster.get_node_directory(node_id) / "node.toml"
     result = run_command(binary, "node", "start", "--config", config, expected_status=REFUSED,
                          timeout=60)
-    assert hash_directory(directory) == expected_hashes
+    hashes = hash_directory(directory)
+    if not expected_hashes and binary != VRLOG:
+        # In 1.5.0, a write of this file can overlap the erasure of the new directory (bug 5601).
+        assert all(path.name.startswith(("formatting", "peer-generations")) for path in hashes)
+    else:
+        assert hashes == expected_hashes
     return result.stderr
 
 
@@ -89,7 +94,8 @@ def test_rollback_restores_state_that_a_build_derived_differently(start_release,
                 and all(item["leader"] == item["replicas"][0] for item in partitions))
 
     binary = get_defective_build("divergent")
-    cluster = start_release(VRLOG, format_version=PREVIOUS_FORMAT)
+    cluster = start_release(PREVIOUS_RELEASE)
+    cluster.roll_nodes(VRLOG, 3)
     cluster.create_topic("lines")
     cluster.produce_lines("lines", ["line"])
     batch_size = wait_until(get_stored_size, "the size of one batch")
@@ -104,11 +110,12 @@ def test_rollback_restores_state_that_a_build_derived_differently(start_release,
     assert "only a rollback" in result.stderr
     cluster.run_admin("cluster", "verify", expected_status=1)
 
-    cluster.roll_nodes(VRLOG, *wrong_nodes)
+    cluster.roll_nodes(PREVIOUS_RELEASE, *wrong_nodes)
     wait_until(lambda: not list_mismatches(), "equal digests")
     for node_ids in ([1, 2, 3], [2, 3, 1], [3, 1, 2]):
         cluster.move_partition(0, node_ids, "lines")
         assert get_stored_size() == 2 * batch_size
+    cluster.roll_nodes(VRLOG)
     cluster.change_format("finalize", get_newest_format())
     cluster.finish_and_verify()
 

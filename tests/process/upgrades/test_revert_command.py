@@ -15,7 +15,7 @@ def run_revert(refusal_count, expected_status):
         def do_POST(self):
             request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
             code, response = 200, {"has_control_quorum": True, "format_floor": 3,
-                                   "is_format_change_pending": True}
+                                   "revert_format_version": 2, "is_format_change_pending": True}
             if self.path == "/v1/upgrade.revert":
                 versions.append(request.get("format_version"))
                 response = {"is_complete": True, "format_version": 2, "down_nodes": []}
