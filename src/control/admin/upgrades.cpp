@@ -44,6 +44,22 @@ FormatVersion select_revert_version(const ClusterView& view, bool is_poll) {
   return get_revert_version(view.get_metadata());
 }
 
+// The formats through which a revert passes cannot store its target, and a new control primary
+// would derive another one. A revert of several steps therefore advances only in calls that name
+// it.
+Result<Json> announce_revert_version(ClusterView& view, FormatVersion version) {
+  const std::string advice = fmt::format(
+      "this revert passes through several formats, so repeat the call with format_version={}",
+      version);
+  if (std::exchange(view.default_revert_version, version) == version) {
+    view.default_revert_version.reset();
+    return make_error(ErrorCode::kInvalidArgument, "{}", advice);
+  }
+  Json json = make_format_progress_json(view, version, advice);
+  json["has_started"] = false;
+  return json;
+}
+
 // A node that died during its upgrade would otherwise hold its permit forever.
 void release_abandoned_permits(ClusterView& view) {
   for (const NodeId node : list_permit_holders(view.get_metadata())) {
@@ -241,6 +257,8 @@ Result<Json> revert_upgrade(ClusterView& view, const Arguments& arguments) {
            get_active_versions(metadata, topics).max <= version;
   };
   if (!has_started()) TRY(check_may_start(arguments, "revert"));
+  if (!named_version && topics.empty() && version + 1 < get_active_versions(metadata).max)
+    return announce_revert_version(view, version);
   Json json = make_format_progress_json(view, version, TRY(revert_format(view, version, topics)));
   if (topics.empty() && (!named_version || view.default_revert_version != version))
     view.default_revert_version = named_version ? std::nullopt : std::optional(version);
