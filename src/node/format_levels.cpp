@@ -16,6 +16,8 @@ struct ShardReport {
   FormatVersion newest_version;
   // The WAL holds a version below all active ones. A release that has dropped it refuses the disk.
   bool has_older_writes = false;
+  // The terms of wal_position whose volumes still work, by directory_id.
+  std::map<std::uint64_t, storage::WalPosition> volume_positions;
 
   bool can_purge_older_writes() const { return has_older_writes && is_converted; }
 };
@@ -26,6 +28,18 @@ bool has_unapplied_format_change(const vsr::Replica& protocol) {
     if (entry->kind == format::EntryKind::kSetFormat) return true;
   }
   return false;
+}
+
+// A standby, or a replica that moves between volumes, does not run but can start at any time.
+bool has_unconverted_closed_replica(replica::ReplicaSet& set,
+                                    const control::ClusterMetadata& metadata) {
+  const FormatVersion version = control::get_active_versions(metadata).min;
+  return std::ranges::any_of(
+      set.get_context().store.list_states_below(version), [&](GroupId group) {
+        const control::Assignment* assignment = metadata.find_assignment(group);
+        return set.find_replica(group) == nullptr &&
+               (assignment == nullptr || !assignment->is_sealed);
+      });
 }
 
 ShardReport make_shard_report(Shard& shard, const control::ClusterMetadata& metadata,
@@ -40,10 +54,13 @@ ShardReport make_shard_report(Shard& shard, const control::ClusterMetadata& meta
   ShardReport report{replicas->get_wal_position(), replicas->are_all_disks_full(),
                      should_check_conversion};
   replicas->for_each_set([&](replica::ReplicaSet& set) {
-    report.newest_version =
-        std::max(report.newest_version, set.get_context().store.get_newest_version());
+    const storage::ShardStore& store = set.get_context().store;
+    report.newest_version = std::max(report.newest_version, store.get_newest_version());
+    report.volume_positions[store.get_directory_id()] = store.get_wal_position();
   });
   if (!should_check_conversion) return report;
+  report.is_converted = !replicas->search_sets(
+      [&](replica::ReplicaSet& set) { return has_unconverted_closed_replica(set, metadata); });
   replicas->for_each_replica([&](replica::HostedReplica& replica) {
     const control::Topic* topic = metadata.find_topic(replica.get_group().topic);
     const format::DurableState& state = replica.get_protocol().get_durable_state();
@@ -84,6 +101,11 @@ void FormatLevels::poll_shards(std::shared_ptr<const control::ClusterMetadata> m
     for (std::size_t index = 0; index < reports.size(); ++index) {
       report_.wal_positions[index] =
           std::max(report_.wal_positions[index], reports[index].wal_position);
+      for (control::VolumeReport& volume : report_.volumes) {
+        const auto position = reports[index].volume_positions.find(volume.directory_id);
+        if (position != reports[index].volume_positions.end())
+          volume.positions[index] = std::max(volume.positions[index], position->second);
+      }
     }
     report_.is_disk_full = std::ranges::any_of(reports, &ShardReport::is_disk_full);
     const bool is_converted = std::ranges::all_of(reports, &ShardReport::is_converted);
