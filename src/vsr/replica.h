@@ -115,6 +115,7 @@ class Replica {
   // For salvage. It includes the intact entries around each hole of the log.
   std::vector<format::Entry> list_unapplied_entries() const;
   format::EntryId get_commit_id() const { return log_.get_id(commit_); }
+  Offset get_commit_end_offset() const { return log_.get_end_offset(commit_); }
   format::EntryId get_applied_id() const { return log_.get_id(applied_); }
   Offset get_applied_end_offset() const { return log_.get_end_offset(applied_); }
   const AppliedState& get_applied_state() const { return applied_state_; }
@@ -125,6 +126,8 @@ class Replica {
   Log take_log() { return std::move(log_); }
   // Names a durable checkpoint file of applied state in the next Effects::write_state.
   void record_checkpoint(const format::CheckpointId& checkpoint, MonotonicTime now);
+  // No reachable peer caches the entries that follow the commit point.
+  bool needs_state_transfer() const { return fetcher_.needs_state_transfer(); }
   // True on a full disk unless the replica needs entries that no peer caches.
   bool should_skip_checkpoint_install() const {
     return is_disk_full_ && !fetcher_.needs_state_transfer();

@@ -77,7 +77,6 @@ def test_other_offset_of_new_topic_is_served(start_fault_cluster, connect_client
     assert fetch_partition(client, offset, -1)[0] == 0
 
 
-@pytest.mark.known_bug(256)
 def test_reset_commits_a_leader_epoch(start_fault_cluster, connect_client):
     """Without one, librdkafka does not validate the position after a recreation."""
     cluster = start_fault_cluster(1, 1, 1)
@@ -88,5 +87,4 @@ def test_reset_commits_a_leader_epoch(start_fault_cluster, connect_client):
     request = CommittedOffsetRequest("billing", [("events", [0])])
     _, offset, epoch, _, _ = call_until_accepted(client, request, -1)
     assert offset == 1
-    with check_symptom():
-        assert epoch >= 0
+    assert epoch >= 0
