@@ -1,7 +1,7 @@
-# Bug 265: the mirror omits a group whose ID contains U+0000 (open)
+# Bug 265: the mirror omitted a group whose ID contains U+0000
 
 - **Found by** the `clients` tester.
-- **Symptom:** the target gets no commit of that group, and the mirror exits with 0. By reading, an ID that is not UTF-8 is omitted too.
-- **Cause:** librdkafka returns group IDs as C strings, so the mirror asks for the part before that character.
-- **No fix was tried.** The mirror would have to list the groups with its own client, which lacks some of the source's security options.
-- **Test:** `tests/process/mirror/test_mirror_omits_group_with_nul.py`, an expected failure.
+- **Symptom:** the target got no commit of that group, and the mirror exited with 0. So it did for an ID that is not UTF-8.
+- **Cause:** librdkafka returns group IDs as C strings, so the mirror asked for the part before that character. A vrlog source lists an invalid ID with U+FFFD.
+- **Fix:** [vrlog's own client reads the groups](../design/mirror-completeness.md). A listed ID with U+FFFD that names no group is reported.
+- **Test:** `tests/process/mirror/test_mirror_groups.py`.
