@@ -30,6 +30,7 @@
 #include "node/salvage_operations.h"
 #include "node/schemas.h"
 #include "node/shard_conditions.h"
+#include "replica/lifecycle/superseded_copy.h"
 
 namespace vrlog::node {
 namespace {
@@ -620,7 +621,8 @@ Result<std::unique_ptr<Node>> Node::boot_node(const NodeOptions& options,
        .storage = options.storage,
        .volatile_memory = &environment.get_volatile_memory(),
        .has_voting_predecessor = environment.has_voting_predecessor(),
-       .has_witnessing_predecessor = environment.has_witnessing_predecessor()},
+       .has_witnessing_predecessor = environment.has_witnessing_predecessor(),
+       .release_superseded = &replica::release_superseded_copy},
       options.list_data_directories(),
       [&](const auto& directory) { return check_replicas(loop.get_disk(), directory); },
       [&](auto directories) {
