@@ -13,10 +13,16 @@ so a control primary of any release stops the roll. A match of the running membe
 
 During such a comparison the primary reports `kPendingInSync`, for which a permit waits. `encode_message` replaces it with `kPending` below format 7.
 
-## What remains
+## Below format 7
 
-Below format 7 the comparison starts when the upgraded member has caught up, but the next permit does not wait for it. Those formats have only the three states: `kMatched` is unsafe, as above,
-`kMismatched` reports a defect, and a permit that waited for `kPending` would wait until the member returns. A primary of an earlier release still compares nothing.
+At first the comparison started there too, but the next permit did not wait for it. Those formats have only the three states: `kMatched` is unsafe, as above,
+`kMismatched` reports a defect, and a permit that waited for `kPending` would wait until the member returns.
+
+Since the [support window](../design/support-window.md), every peer reads format 7. `Transport` therefore sends a message that holds `kPendingInSync` in that version,
+whatever the level. Reports are not stored. A reserved key of `replica_problems` would have worked too, but is typed state in a string, and 1.5.0 would ignore it.
+`GroupOfFiveWithoutOneMember` in `tests/scenarios/roll_test.cpp` failed at formats 1 and 6 before this change.
+
+## What remains
 
 After a rollback the builds are equal, so the mismatch is repaired and cleared only once the absent member has returned or is replaced.
 

@@ -21,6 +21,15 @@ std::string describe_duplicate_node(NodeId node, const io::Address& address) {
       node, address);
 }
 
+FormatVersion get_digest_state_version(const Message& message) {
+  FormatVersion version = format::kFormat1;
+  if (const ReportSet* reports = find_reports(message)) {
+    for (const GroupReport& report : reports->groups)
+      version = std::max(version, get_first_version(report.digest_state));
+  }
+  return version;
+}
+
 Buffer encode_message(const Message& message, FormatVersion version) {
   const auto encode_value = [&](const auto& value) { return format::encode_frame(value, version); };
   const auto has_newer_state = [&](const GroupReport& report) {

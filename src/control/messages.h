@@ -242,6 +242,8 @@ struct CallReply {
 using Message =
     std::variant<Register, Heartbeat, Update, SessionStart, SessionEnd, Call, CallReply>;
 
+// Returns the lowest version that holds the digest_state of each report in message.
+FormatVersion get_digest_state_version(const Message& message);
 // These instantiate the codec once for the whole library.
 Buffer encode_message(const Message& message, FormatVersion version);
 Result<Message> decode_message(const format::Frame& frame);

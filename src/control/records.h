@@ -76,7 +76,7 @@ struct NodeInfo : NodeRegistration {
   // left that build during a digest mismatch.
   std::string previous_build_id;
   NodeState state = NodeState::kActive;
-  // Set by `node drain`, until the next process of the node registers.
+  // Set by `node drain`, until a process of the node registers outside an upgrade.
   bool is_draining = false;
   std::optional<RestartPermit> permit;
 

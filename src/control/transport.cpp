@@ -7,28 +7,30 @@ constexpr net::ConnectionId kLoopbackConnection{UINT64_MAX};
 
 }  // namespace
 
-Transport::Transport(NodeId local_node, io::EventLoop& loop, net::PeerNetwork& network,
-                     Receiver local_receiver)
+Transport::Transport(NodeId local_node, FormatVersion max_version, io::EventLoop& loop,
+                     net::PeerNetwork& network, Receiver local_receiver)
     : local_node_(local_node),
+      max_version_(max_version),
       loop_(loop),
       network_(network),
       local_receiver_(std::move(local_receiver)) {}
 
 void Transport::send_request(NodeId node, const Message& message) {
   if (node == local_node_ && has_loopback_) {
-    deliver_locally(encode_frame(message));
+    deliver_locally(encode_message(message, choose_version(message)));
   } else {
-    const auto peer = peer_max_versions_.find(node);
-    const FormatVersion version =
-        peer == peer_max_versions_.end() ? version_ : std::min(version_, peer->second);
+    FormatVersion version = choose_version(message);
+    if (const auto peer = peer_max_versions_.find(node); peer != peer_max_versions_.end())
+      version = std::min(version, peer->second);
     network_.send_frame(node, net::Lane::kRequest, encode_message(message, version));
   }
 }
 
 void Transport::send_reply(Sender sender, const Message& message) {
-  send_encoded_reply(sender.connection,
-                     encode_message(message, std::clamp(version_, sender.readable_versions.min,
-                                                        sender.readable_versions.max)));
+  send_encoded_reply(
+      sender.connection,
+      encode_message(message, std::clamp(choose_version(message), sender.readable_versions.min,
+                                         sender.readable_versions.max)));
 }
 
 void Transport::send_encoded_reply(net::ConnectionId connection, const Buffer& frame) {
@@ -54,6 +56,12 @@ void Transport::handle_disconnected(const net::Disconnection& disconnection) {
       .code = disconnection.was_connected ? FailureCode::kTimeout : FailureCode::kUnavailable,
       .message = fmt::format("the connection to node {} failed", disconnection.node)};
   for (const std::uint64_t call_id : call_ids) handle_reply(disconnection.node, {call_id, failure});
+}
+
+// Restart permits depend on digest states at every level, and each supported release reads them
+// all.
+FormatVersion Transport::choose_version(const Message& message) const {
+  return std::max(version_, std::min(get_digest_state_version(message), max_version_));
 }
 
 Error Transport::convert_failure(const ReplyBody& body) {

@@ -17,8 +17,9 @@ class Transport {
  public:
   using Receiver = Function<void(Sender, Message)>;
 
-  Transport(NodeId local_node, io::EventLoop& loop, net::PeerNetwork& network,
-            Receiver local_receiver);
+  // max_version is the highest one of the local build.
+  Transport(NodeId local_node, FormatVersion max_version, io::EventLoop& loop,
+            net::PeerNetwork& network, Receiver local_receiver);
 
   void set_format_version(FormatVersion version) { version_ = version; }
   // A node that was down during a revert can be above the versions of the builds that it meets.
@@ -68,11 +69,13 @@ class Transport {
   };
 
   static Error convert_failure(const ReplyBody& body);
+  FormatVersion choose_version(const Message& message) const;
   void start_call(NodeId node, RequestBody request, Duration timeout,
                   Function<void(ReplyBody)> on_reply);
   void deliver_locally(const Buffer& frame);
 
   NodeId local_node_;
+  FormatVersion max_version_;
   io::EventLoop& loop_;
   net::PeerNetwork& network_;
   Receiver local_receiver_;

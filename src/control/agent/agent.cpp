@@ -30,7 +30,7 @@ Result<std::vector<NodeId>> parse_node_ids(const std::string& arguments_json) {
 class NodeAgent final : public Agent, private ControlStateMachine::Listener {
  public:
   NodeAgent(AgentOptions options, io::EventLoop& loop, net::PeerNetwork& network, AgentHost& host)
-      : transport_(options.node.id, loop, network,
+      : transport_(options.node.id, options.node.format_versions.max, loop, network,
                    [this](Sender sender, Message message) {
                      dispatch_message(sender, std::move(message));
                    }),

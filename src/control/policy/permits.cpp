@@ -260,11 +260,12 @@ void release_permit(ClusterView& view, NodeId node) {
 
 void release_upgrade_permit(ClusterView& view, NodeId node) {
   const NodeInfo& info = *view.get_metadata().find_node(node);
-  // The registration of a new process ends a drain.
   if (!info.is_draining || !info.permit) return release_permit(view, node);
   view.permit_requests.erase(node);
   if (info.permit->target_build_id.empty()) return;
-  view.change_node(node, [](NodeInfo& changed) { changed.permit->target_build_id.clear(); });
+  // The drain passes to the process that serves the node now, and ends with the next one.
+  view.change_node(node,
+                   [](NodeInfo& changed) { changed.permit = {.process_id = changed.process_id}; });
 }
 
 void release_drain_permit(ClusterView& view, NodeId node) {
@@ -290,7 +291,7 @@ void advance_roll(ClusterView& view) {
   for (const NodeId node : list_permit_holders(metadata)) {
     // The timeout of a permit from an earlier control primary starts now.
     view.permit_requests.try_emplace(node, PermitRequest{.last_poll_time = view.now});
-    if (has_permit_ended(view, *metadata.find_node(node))) release_permit(view, node);
+    if (has_permit_ended(view, *metadata.find_node(node))) release_upgrade_permit(view, node);
   }
   std::erase_if(view.permit_requests, [&](const auto& entry) {
     return view.now - entry.second.last_poll_time > kRequestLifetime &&

@@ -100,7 +100,8 @@ void register_process(ClusterView& view, const NodeRegistration& node) {
   if (info.state == NodeState::kDecommissioned) info.state = NodeState::kActive;
   registration = node;
   info.registration_version = view.get_metadata().version + 1;
-  info.is_draining = false;
+  // A drain waits for a restart of the machine, and the processes of an upgrade are none.
+  if (!info.permit || info.permit->target_build_id.empty()) info.is_draining = false;
   view.change_metadata({.nodes = {info}});
 }
 

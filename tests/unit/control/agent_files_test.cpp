@@ -58,7 +58,7 @@ class FakeHost final : public AgentHost, public net::PeerHost {
 struct AgentParts {
   AgentParts(AgentOptions options, io::EventLoop& loop, FakeHost& host)
       : network(net::PeerNetwork::create_network({}, {}, {}, loop, host)),
-        transport(kNode, loop, *network, nullptr),
+        transport(kNode, format::kSupportedVersions.max, loop, *network, nullptr),
         context{std::move(options), loop, *network, host, transport} {}
 
   std::unique_ptr<net::PeerNetwork> network;
