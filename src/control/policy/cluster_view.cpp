@@ -27,10 +27,16 @@ void ClusterView::append_delta(MetadataDelta delta) {
   delta.version = metadata_.version + 1;
   // The later parts of a revert have records that were copied before its first part.
   if (!delta.cluster_id) clear_newer_fields(delta, metadata_.get_format_version());
+  for (const auto& [group, assignment] : delta.assignments) {
+    if (metadata_.find_assignment(group) == nullptr) primary_loss_times_[group] = now;
+  }
   const Result<> result = metadata_.apply_delta(delta);
   CHECK(result, "{}", result.error().message);
   if (!delta.assignments.empty() || !delta.deleted_topics.empty()) groups_by_node_.clear();
   if (!delta.deleted_topics.empty()) {
+    absl::erase_if(primary_loss_times_, [this](const auto& entry) {
+      return !metadata_.topics.contains(entry.first.topic);
+    });
     absl::erase_if(groups_, [this](const auto& entry) {
       if (metadata_.topics.contains(entry.first.topic)) return false;
       nodes_[entry.second->leader].led_groups.erase(entry.first);
@@ -70,6 +76,7 @@ void ClusterView::change_targets(const std::vector<Move>& moves) {
 
 void ClusterView::set_liveness(NodeId node, Liveness liveness) {
   NodeObservation& observation = nodes_[node];
+  for (const GroupId group : observation.led_groups) primary_loss_times_[group] = now;
   observation = {.liveness = liveness,
                  .liveness_change_time = now,
                  .was_ever_up = observation.was_ever_up || liveness == Liveness::kUp};
@@ -83,7 +90,9 @@ void ClusterView::set_liveness(NodeId node, Liveness liveness) {
 void ClusterView::merge_reports(NodeId node, const ReportSet& reports) {
   NodeObservation& observation = nodes_[node];
   observation.report = reports.node;
-  for (const GroupId group : reports.withdrawn_groups) observation.led_groups.erase(group);
+  for (const GroupId group : reports.withdrawn_groups) {
+    if (observation.led_groups.erase(group) > 0) primary_loss_times_[group] = now;
+  }
   for (const GroupReport& report : reports.groups) merge_group_report(node, report);
   for (const auto& [group, reason] : reports.replica_problems) {
     if (reason.empty()) {
@@ -106,6 +115,7 @@ void ClusterView::merge_group_report(NodeId node, const GroupReport& report) {
   }
   observation = std::make_shared<const GroupObservation>(GroupObservation{report, node});
   nodes_[node].led_groups.insert(report.group);
+  primary_loss_times_.erase(report.group);
   if (report.digest_state == DigestState::kMismatched) {
     mismatched_groups_.insert(report.group);
   } else if (report.digest_state == DigestState::kMatched) {
@@ -115,6 +125,7 @@ void ClusterView::merge_group_report(NodeId node, const GroupReport& report) {
 
 void ClusterView::clear_observations() {
   nodes_.clear();
+  primary_loss_times_.clear();
   down_nodes_.clear();
 }
 
@@ -133,6 +144,11 @@ const GroupObservation* ClusterView::find_serving_report(GroupId group) const {
   const GroupObservation* report = find_last_report(group);
   return report != nullptr && get_observation(report->leader).led_groups.contains(group) ? report
                                                                                          : nullptr;
+}
+
+std::optional<MonotonicTime> ClusterView::find_primary_loss_time(GroupId group) const {
+  const auto found = primary_loss_times_.find(group);
+  return found == primary_loss_times_.end() ? std::nullopt : std::optional(found->second);
 }
 
 std::uint64_t ClusterView::get_stored_size(GroupId group) const {

@@ -92,6 +92,8 @@ class ClusterView {
   const GroupObservation* find_last_report(GroupId group) const;
   // Returns null unless the group has a primary now.
   const GroupObservation* find_serving_report(GroupId group) const;
+  // For a group without a primary. Returns when it lost that or was created, if this view saw it.
+  std::optional<MonotonicTime> find_primary_loss_time(GroupId group) const;
   std::uint64_t get_stored_size(GroupId group) const;
 
   // Returns the nodes that are not decommissioned.
@@ -133,6 +135,7 @@ class ClusterView {
   std::map<NodeId, NodeObservation> nodes_;
   // Shared, so that a copy of the view is cheap.
   absl::flat_hash_map<GroupId, std::shared_ptr<const GroupObservation>> groups_;
+  absl::flat_hash_map<GroupId, MonotonicTime> primary_loss_times_;
   std::set<NodeId> down_nodes_;
   std::set<GroupId> mismatched_groups_;
   std::set<NodeId> forked_nodes_;

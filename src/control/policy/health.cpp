@@ -66,6 +66,29 @@ bool has_unreported_primary(const ClusterView& view, GroupId group) {
          1 + backup_count >= assignment.membership.get_majority_size();
 }
 
+// For a group without a primary. A handover, a view change or a takeover of a process needs a
+// moment, and its reports another, during which clients only wait.
+bool is_changing_primary(const ClusterView& view, GroupId group) {
+  const auto is_recent = [&](MonotonicTime time) {
+    return view.now - time < view.options.session_timeout;
+  };
+  const ClusterMetadata& metadata = view.get_metadata();
+  const format::Membership& membership = metadata.find_assignment(group)->membership;
+  MonotonicTime first_report_time = view.now;
+  std::size_t present_count = 0;
+  for (const format::Member& member : membership.members) {
+    const MonotonicTime change_time = view.get_observation(member.node).liveness_change_time;
+    const auto& permit = metadata.find_node(member.node)->permit;
+    const bool is_upgrading = permit && !permit->target_build_id.empty() && is_recent(change_time);
+    if (!view.is_up(member.node) && !is_upgrading) continue;
+    ++present_count;
+    first_report_time = std::min(first_report_time, change_time);
+  }
+  // Without a control quorum, the view is built for one request and knows no times.
+  return view.has_control_quorum() && present_count >= membership.get_majority_size() &&
+         is_recent(view.find_primary_loss_time(group).value_or(first_report_time));
+}
+
 }  // namespace
 
 NodeProblems list_node_problems(const ClusterView& view, NodeId node) {
@@ -136,8 +159,11 @@ GroupHealth get_group_health(const ClusterView& view, GroupId group) {
   add_departed_forks(view, group, reasons);
   if (reasons.empty()) return {};
   Health health = unknown_count == reasons.size() ? Health::kUnknown : Health::kDegraded;
-  if (report == nullptr)
-    health = unknown_count > 0 || may_serve ? Health::kUnknown : Health::kUnavailable;
+  if (report == nullptr && (unknown_count > 0 || may_serve)) {
+    health = Health::kUnknown;
+  } else if (report == nullptr) {
+    health = is_changing_primary(view, group) ? Health::kDegraded : Health::kUnavailable;
+  }
   if (lacks_disks) health = Health::kUnavailable;
   return {.health = health, .reason = join_values(reasons, "; ")};
 }
