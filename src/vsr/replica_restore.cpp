@@ -9,7 +9,9 @@ const format::Membership& Replica::get_latest_membership() const {
 }
 
 bool Replica::has_working_view() const {
-  return is_primary() ? announced_.is_serving : current_.is_normal && !suspects_primary();
+  if (is_primary()) return announced_.is_serving;
+  // A primary without a majority keeps its view, but cannot promote a lost member's learner.
+  return current_.is_normal && !suspects_primary() && !is_local_member_lost();
 }
 
 // The latest membership has a member on this node that this replica is not, and the others cannot
@@ -17,7 +19,7 @@ bool Replica::has_working_view() const {
 bool Replica::is_local_member_lost() const {
   const format::Membership& latest = get_latest_membership();
   if ((is_member() && !is_behind_hint()) || latest.find_member(identity_.node) == nullptr ||
-      get_fork() || has_working_view()) {
+      get_fork() || (is_primary() && announced_.is_serving)) {
     return false;
   }
   const auto is_serving = [](const Peer& peer) {

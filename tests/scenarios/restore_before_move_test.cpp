@@ -20,13 +20,7 @@ void confirm_until_recovered(FaultCluster& cluster, const NodeIds& restored_node
     }
     return cluster.find_pending_work().empty();
   };
-  try {
-    cluster.wait_until(confirm_waiting_nodes, "recovery");
-  } catch (...) {
-    for (int n : {4, 5, 6, 7}) fmt::print("DBG {} {}\n", n, cluster.find_replica(n).dump());
-    fmt::print("DBG {}\n", cluster.describe_partition(1).dump());
-    throw;
-  }
+  cluster.wait_until(confirm_waiting_nodes, "recovery");
   cluster.wait_until_recovered();
 }
 
@@ -76,6 +70,21 @@ INSTANTIATE_TEST_SUITE_P(
                         Restore{"SoleMember", {4}, {7}, {4, 7}}),
         testing::Bool()),
     get_test_name);
+
+TEST(LearnerOfLostMember, AcceptsConfirmationBesidePrimaryWithoutMajority) {
+  FaultCluster cluster({.node_count = 7, .members = {5, 4, 6}, .rack_count = 3});
+  cluster.append_value(1, "kept");
+  cluster.back_up_nodes({6, 7});
+  cluster.move_partition({5, 6, 7});
+  cluster.wait_until_recovered();
+  cluster.restore_nodes({6, 7}, RestoreLevel::kFile);
+  cluster.run_for(5s);
+  ASSERT_EQ(cluster.find_replica(5).at("role"), "primary");
+  EXPECT_THAT(cluster.find_replica(7), ContainsText("confirm-restore"));
+  for (const int node : {6, 7}) cluster.call_admin(node, "node.confirm_restore");
+  cluster.append_value(1, "new");
+  EXPECT_THAT(cluster.read_values(1), testing::ElementsAre("kept", "new"));
+}
 
 // The backup follows the appends at once, so its commit point trails them.
 void check_former_members_supply_records(const NodeIds& old_members, const NodeIds& new_members) {
