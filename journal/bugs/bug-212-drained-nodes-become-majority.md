@@ -5,7 +5,7 @@
 - **Cause:** Only the grant of a permit considered other permits.
 - **Fix:** A manual move, a rebalance and a repair each wait while `find_move_blocker` shows that the new targets have no majority
   without the permit holders. New partitions avoid several drained nodes, as they avoid down ones.
-- **Test:** `tests/process/membership/test_drained_nodes_become_majority.py`.
+- **Test:** `MoveToDrainedNodes.GivesThemNoMajority`.
 - **Cost:** Such a move, and so a rebalance or a decommission, waits until a permit has ended.
 
 The `guards` tester found three faults in the first fix: it could put a majority of five in one rack, it blocked the move of a sole replica

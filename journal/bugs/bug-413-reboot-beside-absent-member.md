@@ -6,5 +6,5 @@
   same effect: it loses the unsynced change times of the record files, which then differ from the witness.
 - **Not tried:** While the third member is absent, the other two could durably promise to join no quorum without each other. That does not cover a reboot at the moment of the failure.
   Accepting an earlier change time would also accept a copy that was made after the clock had stepped back.
-- **Test:** `tests/process/restore/test_reboot_beside_absent_member.py`, an expected failure, for the reboot. The soak treats both triggers alike: it attests such a node only if another node
+- **Test:** `RebootBesideAbsentMember.NeedsNoAttestation`, an expected failure, for the reboot. The soak treats both triggers alike: it attests such a node only if another node
   has lost data in the same round, and the status asks for it.

@@ -7,4 +7,4 @@
 - **Cause:** The node applies no metadata that it cannot store ([bug 321](bug-321-stalled-disk-keeps-old-metadata.md)). It answers `LEADER_NOT_AVAILABLE` for the new topic, and
   a client that knows no leader keeps asking it. By reading, it also keeps its idle coordinator partitions, whose primaries must confirm a deletion.
 - **Fix:** None was attempted. The node could describe new topics from the unstored metadata, and hand over its primaries.
-- **Test:** `tests/process/disks/test_new_topic_beside_stalled_disk.py`, an expected failure, for the new topic.
+- **Test:** `StalledDisk.NodeDescribesNewTopic`, an expected failure, for the new topic.

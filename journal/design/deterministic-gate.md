@@ -23,11 +23,13 @@ Digests do not count, so an idle node can still append one entry to its WAL.
 
 ## Expected failures
 
-`expect_known_bug` has the rules of the pytest marker. Bugs 114, 116, 119, 120, 121, 214, 227, 262, 410, 417, 455 and 458 are now scenarios.
+`expect_known_bug` has the rules of the pytest marker. Bugs 114, 115, 116, 119, 120, 121, 214, 227, 262, 410, 413, 417, 439, 440, 455, 458 and
+489 are now scenarios.
 
 - 262 and 417 are about librdkafka. Their scenarios script what that client does, as their journal files describe it, so they notice a
   change of the server but not one of the client.
 - 455 did not show at first. The links healed 5 s before the restart, and view changes truncated the uncommitted entries.
+- 115 did not show at first. A handover had stored a commit point behind the fork, so the replica stopped there and kept its records.
 - 419 needs a blocking boot, and stays a process test. A preloaded library blocks every sync but the probe's, which replaces a delay of 2 s.
 
 ## The fork test
@@ -58,6 +60,11 @@ environment variable.
 | `RebalanceToLostNode.EndsAfterRereplicationDelay` | 451 | A down node does not count as retired | Deleted |
 | `FailedBackupLink.ListingOfGroupsIsCompleteOrFails` | 153 | A partition without a listing node causes no error | Deleted |
 | `DamagedPreferredPrimary.LeadsOnlyAfterItsRepair` | 487 | `avoids_leading` stays false | Deleted |
+| `MoveToDrainedNodes.GivesThemNoMajority` | 212 | `find_move_blocker` finds nothing | Deleted |
+| `RestoreBeforeMove.*`, eight cases | 437 | `replace_lost_member` is never called | One of eight kept |
+| `FormerMembers.*`, two cases | 437 | `commit_former_log` is never called | Deleted |
+
+The port of 437 found [bug 4801](../bugs/bug-4801-learner-discards-confirmation.md).
 
 Two ports were not seen to fail, so their process tests stay: `CutOffMembers.ReturningPrimaryAcknowledgesNothingThroughSealedSurvivor`, with
 the seal ignored in heartbeats and in `send_prepare_ok`, and `DelayedFirstCommit.KeepsLaterLowerOffsetAfterLongPause`.

@@ -77,11 +77,14 @@ TEST(LearnerOfLostMember, AcceptsConfirmationBesidePrimaryWithoutMajority) {
   cluster.back_up_nodes({6, 7});
   cluster.move_partition({5, 6, 7});
   cluster.wait_until_recovered();
-  cluster.restore_nodes({6, 7}, RestoreLevel::kFile);
+  cluster.kill_nodes({6});
+  cluster.restore_nodes({7}, RestoreLevel::kFile);
   cluster.run_for(5s);
   ASSERT_EQ(cluster.find_replica(5).at("role"), "primary");
   EXPECT_THAT(cluster.find_replica(7), ContainsText("confirm-restore"));
-  for (const int node : {6, 7}) cluster.call_admin(node, "node.confirm_restore");
+  cluster.call_admin(7, "node.confirm_restore");
+  cluster.restore_nodes({6}, RestoreLevel::kFile);
+  confirm_until_recovered(cluster, {6});
   cluster.append_value(1, "new");
   EXPECT_THAT(cluster.read_values(1), testing::ElementsAre("kept", "new"));
 }

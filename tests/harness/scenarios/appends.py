@@ -26,13 +26,6 @@ def check_not_overtaken(client, later_offset):
             assert error != 0 or offset < later_offset, f"{offset=} {later_offset=}"
 
 
-def check_append_succeeds(cluster):
-    result = cluster.run_client("produce", "events", "--timeout=8s", input_text="value\n",
-                                expected_status=None)
-    with check_symptom():
-        assert result.returncode == 0, result.stderr
-
-
 def check_offset_not_reused(cluster, node_id, acknowledged_offset):
     """Two appends through node_id must fail, or get later offsets."""
     for _ in range(2):

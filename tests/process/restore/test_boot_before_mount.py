@@ -5,22 +5,8 @@ import pytest
 from harness.commands import run_command
 from harness.faults.namespaces import enter_mount_namespace
 from harness.faults.node_faults import kill_nodes
-from harness.scenarios.appends import check_append_succeeds
-from harness.scenarios.detached_disks import detach_data_directories
 
 pytestmark = pytest.mark.bug(439)
-
-LATE_IDS = [4, 5]
-
-
-@pytest.mark.known_bug(439)
-def test_group_serves_once_disks_are_mounted(start_fault_cluster):
-    cluster = start_fault_cluster(6, 1, rack_count=3)
-    cluster.run_admin("partition", "move", "events", 0, "--nodes", "4,5,6")
-    cluster.produce_lines("events", ["value"])
-    with detach_data_directories(cluster, LATE_IDS):
-        cluster.start_nodes(LATE_IDS)
-    check_append_succeeds(cluster)
 
 
 def test_node_does_not_format_the_mount_point_of_an_optional_mount(start_fault_cluster, tmp_path):

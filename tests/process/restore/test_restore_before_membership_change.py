@@ -26,18 +26,11 @@ def check_partition_moves(cluster, node_ids, expected_lines):
     cluster.verify_replicas()
 
 
-@pytest.mark.parametrize("stop_command", ["kill", "stop"])
-@pytest.mark.parametrize("old_ids, new_ids, restored_ids", [
-    pytest.param([4, 5, 6], [5, 6, 7], [4, 5, 6, 7], id="with_former_member"),
-    pytest.param([4, 5, 6], [5, 6, 7], [5, 6, 7], id="without_former_member"),
-    pytest.param([4, 5, 6], [5, 6, 7], [6, 7], id="majority"),
-    pytest.param([4], [7], [4, 7], id="sole_member")])
-def test_partition_restored_to_before_move_resumes(start_fault_cluster, old_ids, new_ids,
-                                                   restored_ids, stop_command):
+def test_partition_restored_to_before_move_resumes(start_fault_cluster):
+    old_ids, new_ids, restored_ids = [4, 5, 6], [5, 6, 7], [4, 5, 6, 7]
     cluster = start_fault_cluster(7, 1, len(old_ids), rack_count=3)
     move_partition(cluster, old_ids)
     cluster.produce_lines("events", ["kept"])
-    cluster.run_dev(stop_command, *restored_ids)
     backups = back_up_nodes(cluster, restored_ids, "replace")
     move_partition(cluster, new_ids)
     wait_for_removals(cluster, new_ids)
@@ -47,10 +40,9 @@ def test_partition_restored_to_before_move_resumes(start_fault_cluster, old_ids,
                    "the later assignment")
     confirm_until_recovered(cluster)
     cluster.produce_lines("events", ["new"])
-    if len(new_ids) > 1:
-        # This member lacks every entry that has opened an epoch since its backup.
-        restore_nodes(cluster, [6], [backups[restored_ids.index(6)]])
-        cluster.wait_until_recovered()
+    # This member lacks every entry that has opened an epoch since its backup.
+    restore_nodes(cluster, [6], [backups[restored_ids.index(6)]])
+    cluster.wait_until_recovered()
     check_partition_moves(cluster, old_ids, ["kept", "new"])
 
 
@@ -98,25 +90,3 @@ def test_moved_partition_overtakes_leader_epoch_of_restored_copy(start_fault_clu
 
     wait_until(has_moved_partition_taken_over, "a primary on nodes 4 to 6")
     assert cluster.consume_lines("events") == ["kept"]
-
-
-@pytest.mark.parametrize("old_ids, new_ids", [([4], [5]), ([4, 5, 6], [7, 8, 9])],
-                         ids=["sole_member", "three_members"])
-def test_former_members_supply_their_last_records(start_fault_cluster, old_ids, new_ids):
-    """The backup follows the appends at once, so its commit point trails them."""
-    node_ids = old_ids + new_ids
-    cluster = start_fault_cluster(max(node_ids), 1, len(old_ids), rack_count=3,
-                                  checkpoint_interval="1h")
-    move_partition(cluster, old_ids)
-    wait_for_removals(cluster, old_ids)
-    lines = [f"kept {index}" for index in range(4)]
-    for line in lines:
-        cluster.produce_lines("events", [line])
-    backups = back_up_nodes(cluster, node_ids, "replace")
-    move_partition(cluster, new_ids)
-    restore_nodes(cluster, node_ids, backups)
-    for node_id in node_ids:
-        wait_until(lambda: "error" not in cluster.call_node(node_id, "cluster.sync_metadata"),
-                   "the later assignment")
-    confirm_until_recovered(cluster)
-    assert cluster.consume_lines("events") == lines
