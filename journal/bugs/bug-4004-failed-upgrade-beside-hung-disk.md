@@ -1,4 +1,4 @@
-# Bug 4004: beside a hung disk, a failed or cancelled `node upgrade` blocks the old process (partly open)
+# Bug 4004: beside a hung disk, a failed or cancelled `node upgrade` blocks the old process
 
 - **Found by** the `repairs` tester.
 - **Symptom:** One of a node's two disks hangs.
@@ -9,7 +9,7 @@
   and a process with a thread that waits for a hung disk cannot be reaped.
 - **Fix of case 1:** The successor probes again directly before its boot.
 - **Tried and rejected:** Undoing the fix of [bug 491](bug-491-upgrade-beside-hung-disk.md). The command then failed after 30 s, but 12 s later the old process had neither exited nor closed its listeners.
-- **What remains:** Cases 2 and 3, and case 1 if the successor is an older release or the disk begins to hang during the boot (bug 419). No fix was tried. A limit on the wait should suffice for case 3.
-  In case 2, by reading, the unreaped successor keeps the lock of the working disk, so no other process could boot.
+- **Fix of cases 2 and 3:** The wait after SIGKILL has a limit. A cancelled successor has changed nothing, so after 1 s a thread reaps it. A failed one can keep the lock of the working
+  disk, so after 30 s the old process exits with an error, which its supervisor sees. An older successor that hangs in its boot ends in the same way. A boot beside a disk that begins to hang is bug 419.
 - **Cost:** A takeover of a node with several disks syncs one more temporary file on each while its replicas are closed. A newly hung disk adds `disk_failure_timeout`, which counts toward `--catch-up-timeout`.
-- **Test:** `tests/process/upgrades/test_failed_upgrade_beside_hung_disk.py` covers case 1, and has an expected failure for case 3.
+- **Test:** `tests/process/upgrades/test_failed_upgrade_beside_hung_disk.py` covers the three cases.

@@ -25,11 +25,25 @@ Result<> run_node(const Arguments& arguments) {
                              arguments.is_enabled("--replace-hosts")));
 }
 
+Result<> run_revoke(const Arguments& arguments) {
+  const Path path =
+      TRY(revoke_certificate(arguments.get_text("--dir"), arguments.get_text("FILE")));
+  fmt::print(
+      "Added the revocation to {}. It takes effect on each node once that file is its "
+      "tls_ca_file.\n",
+      path.string());
+  return {};
+}
+
+Option make_directory_option() {
+  return {.name = "--dir",
+          .description = "The directory of the CA and the certificates that it issues.",
+          .placeholder = "PATH",
+          .is_required = true};
+}
+
 std::vector<Option> make_common_options(const std::string& default_validity) {
-  return {{.name = "--dir",
-           .description = "The directory of the CA and the certificates that it issues.",
-           .placeholder = "PATH",
-           .is_required = true},
+  return {make_directory_option(),
           {.name = "--validity",
            .description = "The time until the certificate expires.",
            .type = ValueType::kDuration,
@@ -62,7 +76,11 @@ Command make_cert_command() {
                join_options(node_options, make_common_options("365d")), run_node},
               make_client_command("admin", "Issue or renew a certificate for the whole admin API."),
               make_client_command("monitor",
-                                  "Issue or renew a certificate for status and metrics only.")}};
+                                  "Issue or renew a certificate for status and metrics only."),
+              {"revoke",
+               "Revoke a certificate, and every other one with its key.",
+               {make_positional("FILE", "The certificate."), make_directory_option()},
+               run_revoke}}};
 }
 
 }  // namespace vrlog::cli

@@ -5,10 +5,12 @@
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <set>
 
+#include "io/linux/revocations.h"
 #include "net/identity.h"
 #include "node/config/values.h"
 
@@ -114,16 +116,34 @@ Result<Path> write_certificate(const Path& directory, const Subject& subject, X5
   return path;
 }
 
+Result<> check_authority_exists(const Path& directory) {
+  if (exists(directory / "ca.crt")) return {};
+  return make_error(ErrorCode::kNotFound, "{0} has no ca.crt; run `vrlog cert ca --dir {0}`",
+                    directory.string());
+}
+
+Result<bool> is_revoked(const Path& directory, const X509& certificate) {
+  return std::ranges::count(TRY(io::read_revocations(directory / "ca.crt")),
+                            io::encode_public_key(certificate), &io::Revocation::public_key) > 0;
+}
+
+Result<> remove_revoked_key(const Path& directory, const Path& key_path) {
+  if (!exists(key_path)) return {};
+  const auto key = TRY(read_pem_file(key_path, PEM_read_bio_PrivateKey));
+  const Owned<X509> certificate(X509_new());
+  if (!X509_set_pubkey(certificate.get(), key.get())) return make_openssl_error("parse", key_path);
+  if (TRY(is_revoked(directory, *certificate))) std::filesystem::remove(key_path);
+  return {};
+}
+
 Result<Path> issue_certificate(const Path& directory, Subject subject) {
-  if (!exists(directory / "ca.crt")) {
-    return make_error(ErrorCode::kNotFound, "{0} has no ca.crt; run `vrlog cert ca --dir {0}`",
-                      directory.string());
-  }
+  TRY(check_authority_exists(directory));
   const auto issuer = TRY(read_pem_file(directory / "ca.crt", PEM_read_bio_X509));
   if (X509_cmp_current_time(X509_get0_notAfter(issuer.get())) <= 0) {
     return make_error(ErrorCode::kFailedPrecondition, "{}/ca.crt has expired; create a new CA",
                       directory.string());
   }
+  TRY(remove_revoked_key(directory, directory / (subject.file_stem + ".key")));
   subject.extensions[NID_basic_constraints] = "critical,CA:FALSE";
   subject.extensions[NID_key_usage] = "critical,digitalSignature";
   return write_certificate(directory, subject, issuer.get());
@@ -209,6 +229,28 @@ Result<Path> issue_client_certificate(const Path& directory, const std::string& 
                                        .common_name = role + ":" + name,
                                        .extensions = {{NID_ext_key_usage, "clientAuth"}},
                                        .validity = validity});
+}
+
+Result<Path> revoke_certificate(const Path& directory, const Path& path) {
+  TRY(check_authority_exists(directory));
+  Path authority_path = directory / "ca.crt";
+  const auto certificate = TRY(read_pem_file(path, PEM_read_bio_X509));
+  if (X509_check_ca(certificate.get()) != 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} is the certificate of a CA; to withdraw it, remove it from tls_ca_file",
+                      path.string());
+  }
+  if (TRY(is_revoked(directory, *certificate))) return authority_path;
+  const std::string text = TRY(read_file(authority_path)) + '\n';
+  const auto encode_certificate = [](const void* object, unsigned char** bytes) {
+    return i2d_X509(static_cast<const X509*>(object), bytes);
+  };
+  TRY(write_pem_file(authority_path, kPublicMode, [&](BIO* output) {
+    BIO_write(output, text.data(), text.size());
+    return PEM_ASN1_write_bio(encode_certificate, io::kRevocationPemLabel, output,
+                              certificate.get(), nullptr, nullptr, 0, nullptr, nullptr);
+  }));
+  return authority_path;
 }
 
 }  // namespace vrlog::cli

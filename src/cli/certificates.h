@@ -28,4 +28,8 @@ Result<Path> issue_node_certificate(const Path& directory, NodeId node,
 Result<Path> issue_client_certificate(const Path& directory, const std::string& role,
                                       const std::string& name, Duration validity);
 
+// Adds the certificate in the file at path to the revocations in ca.crt, and returns the latter's
+// path. Issuing a certificate then replaces that key.
+Result<Path> revoke_certificate(const Path& directory, const Path& path);
+
 }  // namespace vrlog::cli

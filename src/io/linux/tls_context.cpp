@@ -3,6 +3,9 @@
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
+#include <span>
+
 namespace vrlog::io {
 namespace {
 
@@ -75,11 +78,13 @@ Result<std::shared_ptr<TlsContext>> TlsContext::load_context(const TlsFiles& fil
   SSL_CTX* context = owner.get();
   CHECK(context != nullptr, "{}", take_openssl_error());
   TlsHandshake::configure_context(*context);
+  auto result = std::make_shared<TlsContext>();
   if (files.ca_file.empty()) {
     SSL_CTX_set_default_verify_paths(context);
   } else {
     TRY(check_loaded(SSL_CTX_load_verify_file(context, files.ca_file.c_str()), "CA file",
                      files.ca_file));
+    result->revocations_ = TRY(read_revocations(files.ca_file));
   }
   if (!files.certificate_file.empty()) {
     TRY(check_loaded(SSL_CTX_use_certificate_chain_file(context, files.certificate_file.c_str()),
@@ -92,7 +97,7 @@ Result<std::shared_ptr<TlsContext>> TlsContext::load_context(const TlsFiles& fil
     build_missing_chain(*context);
   }
   parse_extensions(*context);
-  auto result = std::make_shared<TlsContext>();
+  enforce_revocations(*context, result->revocations_);
   result->verification_ = verification;
   result->context_ = std::move(owner);
   return result;
@@ -101,6 +106,25 @@ Result<std::shared_ptr<TlsContext>> TlsContext::load_context(const TlsFiles& fil
 void TlsContext::adopt_certificates(TlsContext& source) {
   const std::lock_guard lock(mutex_);
   context_ = std::move(source.context_);
+  for (const Revocation& revocation : source.revocations_) {
+    if (std::ranges::count(revocations_, revocation) == 0)
+      revoked_names_.push_back(revocation.common_name);
+  }
+  revocations_ = std::move(source.revocations_);
+  revoked_name_count_ = revoked_names_.size();
+}
+
+TlsSession::RevocationCheck TlsContext::make_revocation_check() const {
+  if (verification_ != TlsVerification::kMutual) return {};
+  return [context = shared_from_this(),
+          checked_count = revoked_name_count_.load()](const std::string& name) mutable {
+    if (checked_count == context->revoked_name_count_) return false;
+    const std::lock_guard lock(context->mutex_);
+    const std::vector<std::string>& names = context->revoked_names_;
+    const std::span new_names =
+        std::span(names).subspan(std::exchange(checked_count, names.size()));
+    return std::ranges::count(new_names, name) > 0;
+  };
 }
 
 std::string TlsContext::get_certificate_name() const {
@@ -138,10 +162,13 @@ std::unique_ptr<TlsSession> TlsContext::create_server_session() const {
     }
     return connection;
   };
-  return std::make_unique<TlsSession>(create_server_connection, /*is_server=*/true);
+  return std::make_unique<TlsSession>(create_server_connection, /*is_server=*/true,
+                                      make_revocation_check());
 }
 
 std::unique_ptr<TlsSession> TlsContext::create_client_session(const std::string& host) const {
+  // Before the connection takes its certificates, so that no revocation falls in between.
+  TlsSession::RevocationCheck is_revoked = make_revocation_check();
   OpenSslPointer<SSL> connection = create_connection();
   SSL_set_connect_state(connection.get());
   SSL_set_verify(connection.get(), SSL_VERIFY_PEER, nullptr);
@@ -153,7 +180,7 @@ std::unique_ptr<TlsSession> TlsContext::create_client_session(const std::string&
   }
   return std::make_unique<TlsSession>(
       [connection = std::move(connection)]() mutable { return std::move(connection); },
-      /*is_server=*/false);
+      /*is_server=*/false, std::move(is_revoked));
 }
 
 }  // namespace vrlog::io

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <atomic>
 #include <ctime>
 #include <mutex>
 
+#include "io/linux/revocations.h"
 #include "io/linux/tls_session.h"
 
 namespace vrlog::io {
@@ -35,7 +37,8 @@ class TlsContext : public std::enable_shared_from_this<TlsContext> {
   static Result<std::shared_ptr<TlsContext>> load_context(const TlsFiles& files,
                                                           TlsVerification verification);
 
-  // Later connections use the certificates of source, which no other thread may use.
+  // Later connections use the certificates of source, which no other thread may use. A
+  // connection whose certificate name has a new revocation ends with its next input.
   void adopt_certificates(TlsContext& source);
 
   // These require a local certificate.
@@ -52,10 +55,17 @@ class TlsContext : public std::enable_shared_from_this<TlsContext> {
 
  private:
   OpenSslPointer<SSL> create_connection() const;
+  // The result tells whether a name has been revoked since this call.
+  TlsSession::RevocationCheck make_revocation_check() const;
 
   TlsVerification verification_ = TlsVerification::kMutual;
   mutable std::mutex mutex_;
   OpenSslPointer<SSL_CTX> context_;
+  // Those of context_.
+  std::vector<Revocation> revocations_;
+  // The names of the revocations that adopt_certificates has added, in that order.
+  std::vector<std::string> revoked_names_;
+  std::atomic<std::size_t> revoked_name_count_ = 0;
 };
 
 }  // namespace vrlog::io

@@ -42,8 +42,9 @@ TlsState TlsSession::export_session(std::unique_ptr<TlsSession> session) {
                   .certificate_name = session->certificate_name_};
 }
 
-TlsSession::TlsSession(TlsHandshake::ConnectionFactory create_connection, bool is_server)
-    : is_server_(is_server) {
+TlsSession::TlsSession(TlsHandshake::ConnectionFactory create_connection, bool is_server,
+                       RevocationCheck is_revoked)
+    : is_server_(is_server), is_revoked_(std::move(is_revoked)) {
   handshake_ = std::make_shared<TlsHandshake>(std::move(create_connection), is_server);
   BufferBuilder plaintext;
   status_ = continue_handshake({}, plaintext);
@@ -51,6 +52,10 @@ TlsSession::TlsSession(TlsHandshake::ConnectionFactory create_connection, bool i
 
 Result<> TlsSession::decrypt_input(Bytes input, BufferBuilder& plaintext) {
   key_update_count_ = 0;
+  if (status_ && certificate_name_ && is_revoked_ && is_revoked_(*certificate_name_)) {
+    status_ = make_error(ErrorCode::kPermissionDenied, "a certificate of {:?} was revoked",
+                         *certificate_name_);
+  }
   if (status_) {
     status_ =
         handshake_ ? continue_handshake(input, plaintext) : reassemble_records(input, plaintext);

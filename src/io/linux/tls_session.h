@@ -10,12 +10,15 @@ namespace vrlog::io {
 // export a live connection, and a RecordCipher can (journal/design/tls-takeover.md).
 class TlsSession {
  public:
+  using RevocationCheck = Function<bool(const std::string& certificate_name)>;
+
   static Result<std::unique_ptr<TlsSession>> import_session(const TlsState& state);
   // Consumes the session, so that no nonce is used twice. Requires can_export.
   static TlsState export_session(std::unique_ptr<TlsSession> session);
 
   TlsSession() = default;
-  TlsSession(TlsHandshake::ConnectionFactory create_connection, bool is_server);
+  TlsSession(TlsHandshake::ConnectionFactory create_connection, bool is_server,
+             RevocationCheck is_revoked = {});
 
   bool is_server() const { return is_server_; }
   // Null once the session is established. The next decrypt_input takes over the progress that
@@ -68,6 +71,7 @@ class TlsSession {
   BufferBuilder partial_record_;
   BufferBuilder partial_message_;
   std::optional<std::string> certificate_name_;
+  RevocationCheck is_revoked_;
   bool should_update_key_ = false;
   bool should_close_ = false;
 };

@@ -8,6 +8,7 @@
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
 
+#include "io/linux/revocations.h"
 #include "node/admin/http.h"
 
 // The Boost types that the HTTP server and client share. This header is slow to compile.
@@ -46,6 +47,7 @@ inline Result<std::shared_ptr<asio::ssl::context>> load_http_tls_context(
         ErrorCode::kRefused, "cannot load the TLS file {:?}: {}", path,
         access(path.c_str(), R_OK) != 0 ? std::strerror(errno) : error.code().message());
   }
+  io::enforce_revocations(*context->native_handle(), TRY(io::read_revocations(files.ca_file)));
   return context;
 }
 

@@ -12,6 +12,8 @@ struct NodeProcess {
   NodeRuntime runtime;
   // Absent if another process holds the name.
   io::Descriptor upgrade_listener{};
+  // The exit of this process can make the kernel kill its successor.
+  bool can_end_container = false;
 };
 
 // Serves one `node upgrade` command as the predecessor. Returns whether this process has released

@@ -86,6 +86,9 @@ Result<> run_process(const ConfigSource& source, std::optional<Channel>& predece
   if (predecessor) prefetch_peer_addresses(config.options);
 
   NodeProcess process{signals, NodeRuntime(source, std::move(config))};
+  // The container of a successor has survived the exit of its predecessor.
+  process.can_end_container =
+      !predecessor && is_main_process_of_container(process.runtime.get_config().pid_file);
   const NodeOptions& options = process.runtime.get_config().options;
   io::ClientEndpoints client_endpoints(choose_data_directory(options) + "/client-endpoints",
                                        process.runtime.get_listeners(),

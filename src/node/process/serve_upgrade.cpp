@@ -27,10 +27,11 @@ class Upgrade {
     TRY(command_.negotiate_version());
     request_ = TRY(command_.receive_message<UpgradeRequest>());
     if (request_.binary.empty()) request_.binary = find_own_binary().value_or(kOwnBinary);
-    if (::getpid() == 1) {
+    if (process_.can_end_container) {
       return make_error(ErrorCode::kFailedPrecondition,
-                        "the node is process 1 of its container, which would end with it; use "
-                        "`vrlog node drain` and replace the container");
+                        "the node is process 1 of its container or a child of it, so the container "
+                        "would end with it; use `vrlog node drain` and replace the container. If "
+                        "process 1 is a supervisor, set pid_file");
     }
     const NodeOptions& options = runtime_.get_config().options;
     preflight_ = {.peer_addresses = TRY(runtime_.list_preflight_peers()),
@@ -61,7 +62,7 @@ class Upgrade {
       static_cast<void>(command_.send_message(UpgradeProgress{.serving_build = build}));
       return {};
     }
-    if (stop_successor()) {
+    if (TRY(stop_successor())) {
       command_.send_failure(
           {ErrorCode::kFailedPrecondition, "the node was stopped during the upgrade"});
       return {};
@@ -71,7 +72,7 @@ class Upgrade {
     log_error("event=upgrade_failed build={:?} reason={:?}", build.id, failure);
     if (build.id != runtime_.get_config().options.build_id)
       failed_build_ = FailedBuild{build, failure};
-    if (const Result<> fallback = return_to_own_binary(); !fallback && !stop_successor()) {
+    if (const Result<> fallback = return_to_own_binary(); !fallback && !TRY(stop_successor())) {
       return make_error(fallback.error().code, "{}; the previous binary failed too: {}", failure,
                         fallback.error().message);
     }
@@ -164,14 +165,15 @@ class Upgrade {
   }
 
   // Returns whether an operator has stopped either process, so that the node must stay down.
-  bool stop_successor() {
+  // A successor that cannot exit keeps its locks, so no other can boot and this process must fail.
+  Result<bool> stop_successor() {
     if (process_.signals.is_stop_requested()) {
       successor_->request_stop();
-      successor_->wait_for_exit(kStopGracePeriod);
+      static_cast<void>(successor_->wait_for_exit(kStopGracePeriod));
       remove_own_pid_file(runtime_.get_config().pid_file);
       return true;
     }
-    return successor_->wait_for_exit({}) == 0;
+    return TRY(successor_->wait_for_exit({})) == 0;
   }
 
   // Released storage can only be recovered from disk, so the return is another takeover.

@@ -21,6 +21,8 @@ constexpr std::size_t kMaxConfigVariableSize = 120 << 10;
 
 constexpr Duration kPreflightTimeout = 120s;
 constexpr Duration kExitGracePeriod = 5s;
+// A killed process cannot exit while one of its threads waits for a hung disk.
+constexpr Duration kKillTimeout = 30s;
 
 std::vector<char*> make_pointers(std::vector<std::string>& texts) {
   std::vector<char*> pointers(texts.size() + 1);
@@ -80,7 +82,13 @@ Result<std::unique_ptr<SuccessorProcess>> SuccessorProcess::start_process(
   return successor;
 }
 
-SuccessorProcess::~SuccessorProcess() { wait_for_exit({}); }
+SuccessorProcess::~SuccessorProcess() {
+  constexpr Duration kReapTimeout = 1s;
+  if (wait_status_) return;
+  ::kill(process_, SIGKILL);
+  if (reap_process(kReapTimeout)) return;
+  std::thread([process = process_] { ::waitpid(process, nullptr, 0); }).detach();
+}
 
 Result<> SuccessorProcess::run_preflight(const PreflightRequest& request) {
   hello_ = TRY(channel_.negotiate_takeover());
@@ -106,17 +114,26 @@ Result<> SuccessorProcess::wait_for_step(TakeoverStep expected_step, MonotonicTi
   return make_error(ErrorCode::kCorruption, "it reported another step than {}", name);
 }
 
-int SuccessorProcess::wait_for_exit(Duration grace_period) {
-  const MonotonicTime deadline = get_current_time() + grace_period;
+bool SuccessorProcess::reap_process(Duration timeout) {
+  const MonotonicTime deadline = get_current_time() + timeout;
   while (!wait_status_) {
-    if (get_current_time() >= deadline) ::kill(process_, SIGKILL);
     if (int status = 0; ::waitpid(process_, &status, WNOHANG) != 0) {
       wait_status_ = status;
+    } else if (get_current_time() >= deadline) {
+      return false;
     } else {
       std::this_thread::sleep_for(1ms);
     }
   }
-  return *wait_status_;
+  return true;
+}
+
+Result<int> SuccessorProcess::wait_for_exit(Duration grace_period) {
+  if (!reap_process(grace_period)) ::kill(process_, SIGKILL);
+  if (reap_process(kKillTimeout)) return wait_status_.value_or(0);
+  return make_error(ErrorCode::kTimeout,
+                    "pid={} has not exited {} s after SIGKILL; a disk probably hangs", process_,
+                    kKillTimeout / 1s);
 }
 
 void SuccessorProcess::request_stop() {
@@ -127,7 +144,9 @@ void SuccessorProcess::request_stop() {
 
 Error SuccessorProcess::explain_error(Error error) {
   if (error.code != ErrorCode::kUnavailable) return error;
-  const int status = wait_for_exit(kExitGracePeriod);
+  const Result<int> exit = wait_for_exit(kExitGracePeriod);
+  if (!exit) return {error.code, exit.error().message};
+  const int status = *exit;
   error.message = WIFEXITED(status) ? fmt::format("it exited with status {}", WEXITSTATUS(status))
                                     : fmt::format("it was ended by signal {}", WTERMSIG(status));
   return error;

@@ -11,7 +11,7 @@
 namespace vrlog::node {
 
 // A child `node start` process that takes its instructions from a channel. Destroying the object
-// kills the process and waits for it, unless it was detached.
+// kills the process, unless it was detached.
 class SuccessorProcess {
  public:
   // Runs binary, and returns once it has passed its preflight. It has then changed nothing, and
@@ -26,8 +26,9 @@ class SuccessorProcess {
   ~SuccessorProcess();
 
   Result<> wait_for_step(TakeoverStep expected_step, MonotonicTime deadline);
-  // Waits for the process to exit, and kills it after grace_period. Returns its wait status.
-  int wait_for_exit(Duration grace_period);
+  // Waits for the process to exit, and kills it after grace_period. Returns its wait status, or
+  // kTimeout if it survives that.
+  Result<int> wait_for_exit(Duration grace_period);
   // Sends SIGTERM, and ends any wait of the process for this one.
   void request_stop();
   void detach_process() { wait_status_ = 0; }
@@ -38,6 +39,8 @@ class SuccessorProcess {
 
  private:
   Result<> run_preflight(const PreflightRequest& request);
+  // Returns whether the process has exited within timeout.
+  bool reap_process(Duration timeout);
   // Replaces the error of a closed channel with the way in which the process ended.
   Error explain_error(Error error);
 

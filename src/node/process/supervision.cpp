@@ -2,6 +2,7 @@
 
 #include <sys/signalfd.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/un.h>
 #include <unistd.h>
 
@@ -86,6 +87,15 @@ std::optional<std::string> find_own_binary() {
   std::string binary = std::filesystem::canonical(kOwnBinary, error);
   if (error) return std::nullopt;
   return binary;
+}
+
+bool is_main_process_of_container(const std::string& pid_file) {
+  // PROC_PID_INIT_INO, the inode of the machine's own PID namespace.
+  constexpr ino_t kInitialNamespaceInode = 0xEFFF'FFFC;
+  if (::getpid() == 1) return true;
+  struct stat status{};
+  return ::getppid() == 1 && pid_file.empty() && std::getenv("NOTIFY_SOCKET") == nullptr &&
+         ::stat("/proc/self/ns/pid", &status) == 0 && status.st_ino != kInitialNamespaceInode;
 }
 
 void notify_systemd(const std::string& state) {

@@ -43,4 +43,8 @@ std::optional<std::string> find_own_binary();
 // Sends an sd_notify(3) message if systemd started the node.
 void notify_systemd(const std::string& state);
 
+// Whether this is process 1, or the child of a container's process 1 that has no way to follow a
+// successor. tini, dumb-init and a shell script exit with their child.
+bool is_main_process_of_container(const std::string& pid_file);
+
 }  // namespace vrlog::node

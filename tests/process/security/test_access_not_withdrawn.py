@@ -1,16 +1,16 @@
 """A password or a certificate that was replaced gives no access without a report."""
 
 import os
+import shutil
 import struct
 
 import pytest
 from kafka.protocol.types import Int8, Int16, Int32
 
-from harness.commands import VRLOG, run_command
+from harness.commands import VRLOG, run_command, wait_until
 from harness.faults.node_client import define_request
 from harness.faults.security import set_password
 from harness.scenarios.scram_challenges import RawBytes
-from harness.symptoms import check_symptom
 
 pytestmark = pytest.mark.bug(306)
 
@@ -49,13 +49,38 @@ def test_client_with_parameters_of_user_set_replaces_credentials(start_fault_clu
         assert replace_credential(client, mechanism, salt_size=24) == 0
 
 
-@pytest.mark.known_bug(306)
-def test_replaced_certificate_is_refused(start_fault_cluster):
+def run_cert(cluster, *arguments, **options):
+    return run_command(VRLOG, "cert", *arguments, "--dir", cluster.tls_directory, **options)
+
+
+def test_revoked_key_is_refused_with_every_certificate(start_fault_cluster):
     cluster = start_fault_cluster(1, 1, 1, is_secure=True)
     # The context keeps the first certificate and its key.
     assert "users" in cluster.call_node(1, "user.list")
-    for name in ("admin.crt", "admin.key"):
-        (cluster.tls_directory / name).unlink()
-    run_command(VRLOG, "cert", "admin", "--dir", cluster.tls_directory)
-    with check_symptom():
-        assert "users" not in cluster.call_node(1, "user.list")
+    run_cert(cluster, "admin")
+    run_cert(cluster, "revoke", cluster.tls_directory / "admin.crt")
+    wait_until(lambda: "users" not in cluster.call_node(1, "user.list"), "the refusal")
+    run_cert(cluster, "admin")
+    cluster.run_admin("user", "list")
+    assert "users" not in cluster.call_node(1, "user.list")
+    refusal = run_cert(cluster, "revoke", cluster.tls_directory / "ca.crt", expected_status=None)
+    assert refusal.returncode != 0 and "of a CA" in refusal.stderr
+
+
+def test_revoked_node_loses_its_connections(start_fault_cluster, tmp_path):
+    def get_state():
+        nodes = cluster.query_admin("cluster", "status", node_id=1, expected_status=None)["nodes"]
+        return next(node["liveness"] for node in nodes if node["node_id"] == 3)
+
+    cluster = start_fault_cluster(partition_count=1, is_secure=True)
+    # Node 3 never learns of its revocation.
+    config_path = cluster.get_node_directory(3) / "node.toml"
+    old_authority = shutil.copy(cluster.tls_directory / "ca.crt", tmp_path / "old-ca.crt")
+    config_path.write_text(config_path.read_text().replace("../tls/ca.crt", str(old_authority)))
+    cluster.run_dev("stop", 3)
+    cluster.start_node(3)
+    cluster.wait_until_recovered()
+    run_cert(cluster, "revoke", cluster.tls_directory / "node-3.crt")
+    wait_until(lambda: get_state() == "down", "the disconnection")
+    run_cert(cluster, "node", 3)
+    wait_until(lambda: get_state() == "up", "the connection with the new key")

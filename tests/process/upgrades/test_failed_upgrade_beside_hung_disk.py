@@ -8,7 +8,6 @@ import pytest
 from harness.commands import VRLOG, wait_until
 from harness.faults.loop_disk import DISK_SIZE
 from harness.scenarios.two_disks import run_two_disk_cluster
-from harness.symptoms import check_symptom
 from harness.upgrade import start_upgrade
 
 pytestmark = pytest.mark.bug(4004)
@@ -42,7 +41,6 @@ def test_upgrade_omits_disk_that_hangs_after_preflight(paused_cluster):
     assert cluster.get_pid(1) != process_id
 
 
-@pytest.mark.known_bug(4004, is_race=True)
 def test_node_stops_after_cancelled_upgrade(paused_cluster):
     cluster, idle_disk = paused_cluster
     with idle_disk.block_writes():
@@ -51,6 +49,17 @@ def test_node_stops_after_cancelled_upgrade(paused_cluster):
         command.kill()
         command.communicate()
         os.kill(cluster.get_pid(1), signal.SIGTERM)
-        with check_symptom():
-            wait_until(lambda: "event=process_draining" in cluster.read_log(1), "the drain",
-                       timeout=3)
+        wait_until(lambda: "event=process_draining" in cluster.read_log(1), "the drain")
+
+
+def test_node_exits_if_failed_successor_cannot(paused_cluster):
+    """Its supervisor then sees the failure."""
+    cluster, idle_disk = paused_cluster
+    process_id = cluster.get_pid(1)
+    with idle_disk.block_writes():
+        command = start_upgrade(cluster, 1, VRLOG, "--catch-up-timeout=1ms")
+        wait_for_preflight(cluster)
+        cluster.run_admin("upgrade", "resume")
+        output, _ = command.communicate(timeout=120)
+        assert command.returncode == 1 and "after SIGKILL" in output, output
+        wait_until(lambda: not os.path.exists(f"/proc/{process_id}/exe"), "the exit")
