@@ -104,7 +104,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     BootPositions::adopt_file(directory, *store_);
 
     options_.kafka.max_connection_count *= options_.can_add_frontends ? shard_count : loops.size();
-    control::NodeReport report;
+    control::NodeReport report{.volumes = boot_positions_.get_volumes()};
     for (std::uint32_t index = 0; index < loops.size(); ++index) {
       create_shard(*loops[index], shard_count);
       if (index >= shard_count) continue;

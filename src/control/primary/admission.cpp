@@ -4,6 +4,7 @@
 #include "base/probe.h"
 #include "control/policy/formats.h"
 #include "control/policy/history.h"
+#include "control/primary/volume_witness.h"
 #include "net/process_id.h"
 
 namespace vrlog::control {
@@ -24,7 +25,12 @@ std::string describe_disk_rollback(const ClusterMetadata& metadata, const Regist
                          *generation, *registered);
     }
   }
-  if (witness == nullptr || witness->disk_id != node.disk_id) return {};
+  if (witness == nullptr) return {};
+  if (std::string rollback =
+          describe_volume_rollback(*witness, node.process_id, request.reports.node.volumes);
+      !rollback.empty() || witness->disk_id != node.disk_id)
+    return rollback;
+  // Older formats have only the sums over the volumes.
   // The same process goes backwards if its machine resumes a snapshot that includes memory.
   const bool is_same_process = witness->process_id == node.process_id;
   const std::vector<std::uint64_t>& positions =
@@ -52,9 +58,10 @@ std::optional<SessionEnd> find_refusal(ClusterView& view, const Register& reques
       known->process_id != node.process_id) {
     return SessionEnd{
         .cause = SessionEndCause::kRefused,
-        .reason = fmt::format("node_id={} is decommissioned; to add the node again, start it "
-                              "with an empty data directory",
-                              node.id)};
+        .reason = fmt::format(
+            "node_id={0} is decommissioned; to add it again, run `vrlog node recommission {0}`, "
+            "which keeps its records, or start it with an empty data directory",
+            node.id)};
   }
   // A rollback wins its race with a finalize that has changed no group yet.
   if (const auto& pending = metadata.formats.pending_finalize;

@@ -80,6 +80,7 @@ void HostedReplica::close_replica() {
   admission_.answer_probes();
   proposals_.abandon_proposals();
   checkpointer_.cancel_checkpoints();
+  served_calls_.fail_calls();
   transfer_.reset();
   repair_.reset();
   fork_monitor_.reset();
@@ -129,7 +130,8 @@ void HostedReplica::write_entry(const format::Entry& entry) {
 }
 
 bool HostedReplica::is_applying_paused() const {
-  return transfer_ || is_suspended_ || snapshot_worker_.is_loading() || machine_->is_backlogged();
+  return (transfer_ && transfer_->has_started()) || is_suspended_ ||
+         snapshot_worker_.is_loading() || machine_->is_backlogged();
 }
 
 bool HostedReplica::should_defer_entries() {
@@ -247,6 +249,7 @@ void HostedReplica::request_state_transfer(NodeId donor) {
   const bool is_learner = replica_.get_role() == vsr::Role::kLearner;
   const Duration start_delay(
       is_learner ? context_.loop.generate_random() % kMaxLearnerTransferDelay.count() : 0);
+  transfer_commit_ = replica_.get_commit_id().op;
   transfer_ = std::make_unique<StateTransfer>(
       context_, *this, donor, start_delay,
       [this](Offset end) {
@@ -267,7 +270,20 @@ void HostedReplica::repair_state(NodeId donor) {
     hit_probe<"node.state_repair_started">();
     log_warning("event=state_repair_started group={} donor={}", group_, donor);
     request_state_transfer(donor);
+    transfer_commit_.reset();
   }
+}
+
+// The donor may cache fewer entries than a peer that the replica has reached since.
+bool HostedReplica::is_transfer_obsolete() const {
+  if (!transfer_ || !transfer_->can_cancel() || is_installing()) return false;
+  if (replica_.get_role() == vsr::Role::kPrimary) return true;
+  const Op commit = replica_.get_commit_id().op;
+  if (!transfer_commit_ || commit <= *transfer_commit_ || replica_.needs_state_transfer())
+    return false;
+  // Applying an entry discards the imported records behind it.
+  const vsr::RecordStore* records = machine_->get_record_store();
+  return records == nullptr || records->get_stored_range().end <= replica_.get_commit_end_offset();
 }
 
 bool HostedReplica::may_descend_from_state(const ReplicaSnapshot& snapshot) const {
@@ -401,6 +417,12 @@ void HostedReplica::advance_replica() {
   if (replica_.get_fork() && !is_closed()) {
     if (!is_installing()) transfer_.reset();
     fork_monitor_->store_fork();
+  }
+  if (is_transfer_obsolete()) {
+    hit_probe<"node.state_transfer_cancelled">();
+    log_info("event=state_transfer_cancelled group={} commit={}", group_,
+             replica_.get_commit_id().op);
+    transfer_.reset();
   }
   update_witness();
   apply_entries();
