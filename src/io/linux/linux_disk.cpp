@@ -51,6 +51,10 @@ bool wait_for_descriptor(int error_number, const std::string& path) {
 Result<Descriptor> open_path(const std::string& path, int flags) {
   while (true) {
     if (Descriptor file(::open(path.c_str(), flags, kFileMode)); file) return file;
+    if (errno == EINVAL && (flags & O_DIRECT) != 0 && (flags & O_RDWR) != 0) {
+      return make_error(ErrorCode::kRefused,
+                        "open {}: its file system lacks O_DIRECT; use ext4 or XFS", path);
+    }
     if (!wait_for_descriptor(errno, path)) return make_path_error("open", path);
   }
 }

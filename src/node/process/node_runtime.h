@@ -46,6 +46,7 @@ class NodeRuntime final : private NodeEnvironment {
   void prepare_to_exit();
   // Requires that a successor has the storage and the clients.
   [[noreturn]] void exit_after_takeover();
+  [[noreturn]] void stop_node(const Error& error) override;
 
   // Loads the TLS files again if they have changed, or if is_forced.
   void reload_certificates(bool is_forced);
@@ -55,7 +56,6 @@ class NodeRuntime final : private NodeEnvironment {
   io::ListenerTable& get_listeners() { return *listeners_; }
 
  private:
-  void stop_node(const Error& error) override;
   io::VolatileMemory& get_volatile_memory() override { return volatile_memory_; }
   LoopPool* get_loop_pool() override { return &loops_; }
   bool has_witnessing_predecessor() const override { return has_predecessor_; }

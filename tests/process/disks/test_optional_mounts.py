@@ -54,3 +54,8 @@ def test_source_of_bind_entry_must_be_mounted(cluster, tmp_path):
     entries = [("/dev/absent", volume, "nofail"), (volume / "source", directory, "bind,nofail")]
     with replace_mount_table(tmp_path, entries), mount_path(directory, "--bind", volume / "source"):
         assert f"{volume} is not mounted" in cluster.run_dev("start", 1, expected_status=1).stderr
+
+
+def test_file_system_without_direct_io_is_refused_by_name(cluster):
+    with mount_path(cluster.get_data_directory(1), "-t", "ramfs", "ramfs"):
+        assert "O_DIRECT" in cluster.run_dev("start", 1, expected_status=78).stderr

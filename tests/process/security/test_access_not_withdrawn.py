@@ -54,15 +54,21 @@ def run_cert(cluster, *arguments, **options):
 
 
 def test_revoked_key_is_refused_with_every_certificate(start_fault_cluster):
+    def is_first_certificate_accepted():
+        """The context keeps the first certificate and its key."""
+        try:
+            return "users" in cluster.call_node(1, "user.list")
+        except OSError:
+            return False
+
     cluster = start_fault_cluster(1, 1, 1, is_secure=True)
-    # The context keeps the first certificate and its key.
-    assert "users" in cluster.call_node(1, "user.list")
+    assert is_first_certificate_accepted()
     run_cert(cluster, "admin")
     run_cert(cluster, "revoke", cluster.tls_directory / "admin.crt")
-    wait_until(lambda: "users" not in cluster.call_node(1, "user.list"), "the refusal")
+    wait_until(lambda: not is_first_certificate_accepted(), "the refusal")
     run_cert(cluster, "admin")
     cluster.run_admin("user", "list")
-    assert "users" not in cluster.call_node(1, "user.list")
+    assert not is_first_certificate_accepted()
     refusal = run_cert(cluster, "revoke", cluster.tls_directory / "ca.crt", expected_status=None)
     assert refusal.returncode != 0 and "of a CA" in refusal.stderr
 

@@ -8,6 +8,7 @@ import pytest
 from harness.commands import VRLOG, wait_until
 from harness.faults.loop_disk import DISK_SIZE
 from harness.scenarios.two_disks import run_two_disk_cluster
+from harness.symptoms import check_symptom
 from harness.upgrade import start_upgrade
 
 pytestmark = pytest.mark.bug(4004)
@@ -52,8 +53,9 @@ def test_node_stops_after_cancelled_upgrade(paused_cluster):
         wait_until(lambda: "event=process_draining" in cluster.read_log(1), "the drain")
 
 
-def test_node_exits_if_failed_successor_cannot(paused_cluster):
-    """Its supervisor then sees the failure."""
+@pytest.mark.known_bug(4004)
+def test_node_serves_after_failed_upgrade(paused_cluster):
+    """The command and the old process report the failure, but no process takes over."""
     cluster, idle_disk = paused_cluster
     process_id = cluster.get_pid(1)
     with idle_disk.block_writes():
@@ -63,3 +65,7 @@ def test_node_exits_if_failed_successor_cannot(paused_cluster):
         output, _ = command.communicate(timeout=120)
         assert command.returncode == 1 and "after SIGKILL" in output, output
         wait_until(lambda: not os.path.exists(f"/proc/{process_id}/exe"), "the exit")
+        result = cluster.run_admin("node", "status", "--timeout=2s", node_id=1,
+                                   expected_status=None)
+        with check_symptom():
+            assert result.returncode == 0
