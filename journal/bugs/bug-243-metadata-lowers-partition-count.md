@@ -13,8 +13,8 @@
 - **Second fix:** A review found a gap in the argument below. A node that reaches no peer can serve only its sole replicas, so it need not describe
   other topics. It now answers `LEADER_NOT_AVAILABLE` for them until a peer or the control group has answered since its boot. A client that
   knows only such a node then waits for it, although it might have reached the others.
-- **What remains:** A node that can serve a topic reports the old count until a peer of this release with newer metadata has
-  answered. Until then the node has the same disk and the same messages as in a run in which the topic never grew, and there it must
-  describe the topic, because restarts and appends need no control quorum. No change to that node alone can fix this.
-- **Not tried:** A growth could wait until a majority of each existing partition has stored it, before any client sees it. A node would then describe a topic
-  only after it has heard from a majority of one of its partitions. That needs a growth in two phases, which a partition without a majority blocks.
+- **Third fix:** The answer of any peer proved nothing, because that peer can have missed the growth too. A growth now needs a majority of each existing partition to be up, or `--force`,
+  and a booting node describes a topic once a majority of one of its partitions has answered. The two majorities share a node. The survey asks up to 16 such members every 0.7 s, because
+  three peers at a time would take most of an hour at 1,000 nodes. Tests: `tests/scenarios/topic_growth_test.cpp`.
+- **What remains:** A forced growth, which is the expected failure, and a majority that crashes before it is reported down or has stored the growth. Such a node has the same disk and the
+  same messages as in a run in which the topic never grew, and there it must describe the topic. Only a growth in two phases closes that; it was not built.

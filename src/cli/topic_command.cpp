@@ -137,7 +137,9 @@ Command make_topic_command() {
                           {"--deleted", "List the deleted topics instead.", ValueType::kFlag}};
   std::vector<Parameter> alteration = definition;
   alteration.push_back({"force",
-                        {"--force", "Allow fewer replicas, and apply a shorter retention at once.",
+                        {"--force",
+                         "Allow fewer replicas, or more partitions while a majority is down, and "
+                         "apply a shorter retention at once.",
                          ValueType::kFlag}});
   alteration.push_back(
       {"dry_run", {"--dry-run", "Show the effect, and change nothing.", ValueType::kFlag}});

@@ -51,8 +51,9 @@ class AgentHost {
   virtual void confirm_topic_settings() {}
   // A control primary is reachable, but its release cannot confirm the metadata of this process.
   virtual void expect_metadata() {}
-  // The partition counts in a peer's metadata, which is newer than the published one. The first
-  // answer of any peer causes a call, also without counts.
+  // The partition counts in a peer's metadata, which is newer than the published one, or
+  // UINT32_MAX for a topic that may have grown unnoticed. Each replaces the topic's earlier count.
+  // The first answer of any peer causes a call, also without counts.
   virtual void publish_partition_counts(std::map<TopicId, std::uint32_t> /*counts*/) {}
   // Metadata that cannot be published yet, because a write of the file does not complete.
   virtual void publish_unstored_metadata(std::shared_ptr<const ClusterMetadata> /*metadata*/) {}

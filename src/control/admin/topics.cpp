@@ -2,6 +2,7 @@
 #include "control/admin/manual_placement.h"
 #include "control/admin/setting_changes.h"
 #include "control/cluster_settings.h"
+#include "control/policy/health.h"
 #include "control/policy/layout.h"
 #include "control/policy/mirror_targets.h"
 #include "control/policy/placement.h"
@@ -146,6 +147,25 @@ Result<> check_alteration(const ClusterView& view, const Topic& existing,
       existing.name, topic.replica_count / 2);
 }
 
+// Members that miss a growth could later boot without a control quorum, and serve the old count.
+Result<> check_growth(const ClusterView& view, const Topic& topic) {
+  for (GroupId group{topic.id}; group.partition < topic.partitions.size(); ++group.partition) {
+    const format::Membership& membership = topic.partitions[group.partition]->membership;
+    const auto live_count =
+        std::ranges::count_if(membership.members, [&](const format::Member& member) {
+          return view.get_observation(member.node).liveness != Liveness::kDown;
+        });
+    if (std::cmp_greater_equal(live_count, membership.get_majority_size()) ||
+        !is_in_service(view, group))
+      continue;
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "a majority of {} is down, and could report the old partition count to "
+                      "producers; start its nodes, or use force (--force)",
+                      view.format_group(group));
+  }
+  return {};
+}
+
 bool has_equal_retention(const TopicSettings& first, const TopicSettings& second) {
   return std::ranges::all_of(kRetentionKeys, [&](const char* name) {
     return get_setting(first, name) == get_setting(second, name);
@@ -218,6 +238,8 @@ Result<Json> alter_topic(ClusterView& view, const Arguments& arguments) {
   const bool is_forced = TRY(arguments.get_value("force", false));
   const bool is_dry_run = TRY(arguments.get_value("dry_run", false));
   TRY(check_alteration(view, *existing, topic, is_forced));
+  if (partition_count > existing->partitions.size() && !is_forced)
+    TRY(check_growth(view, *existing));
   delay_retention(existing->settings, topic.settings);
   // The force of a call that sets no retention limit does not apply to an earlier change.
   if ((is_forced && has_retention_key(arguments.find_json("config"))) ||

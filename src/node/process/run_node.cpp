@@ -57,7 +57,8 @@ Result<> serve_until_stopped(NodeProcess& process) {
     if (ready < 0 || ready != process.upgrade_listener.get()) continue;
     if (Result<Channel> command = accept_upgrade_channel(process.upgrade_listener); !command) {
       log_warning("event=upgrade_refused reason={:?}", command.error().message);
-    } else if (const Result<bool> must_exit = serve_upgrade(process, *std::move(command)); !must_exit) {
+    } else if (const Result<bool> must_exit = serve_upgrade(process, *std::move(command));
+               !must_exit) {
       process.runtime.stop_node(must_exit.error());
     } else if (*must_exit) {
       process.runtime.exit_after_takeover();

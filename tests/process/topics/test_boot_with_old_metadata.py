@@ -5,7 +5,6 @@ from kafka.protocol.commit import OffsetFetchRequest
 from kafka.protocol.metadata import MetadataRequest
 
 from harness.commands import wait_until
-from harness.symptoms import check_symptom
 
 pytestmark = pytest.mark.bug(242)
 
@@ -41,14 +40,9 @@ def test_node_with_old_metadata_gives_retriable_errors(start_fault_cluster, conn
     wait_until(lambda: describe_topic() == (0, 2), "both partitions")
 
 
-@pytest.mark.parametrize("has_sole_replica", [
-    False, pytest.param(True, marks=pytest.mark.known_bug(243, is_race=True))])
-def test_node_without_peers_reports_no_old_partition_count(
-        start_fault_cluster, connect_client, has_sole_replica):
-    cluster = start_fault_cluster(partition_count=1, replica_count=1 if has_sole_replica else 3)
-    if has_sole_replica:
-        cluster.run_admin("partition", "move", "events", 0, "--nodes", 3)
-        cluster.call_node(3, "cluster.sync_metadata")
+@pytest.mark.bug(243)
+def test_node_without_peers_reports_no_old_partition_count(start_fault_cluster, connect_client):
+    cluster = start_fault_cluster(partition_count=1)
     cluster.run_dev("stop", 3)
     cluster.call_node(1, "topic.alter", name="events", partitions=2)
     wait_until(lambda: len(cluster.list_partitions("events")) == 2, "the second partition")
@@ -57,5 +51,4 @@ def test_node_without_peers_reports_no_old_partition_count(
     response = connect_client(cluster, 3).call_api(MetadataRequest[1](["events"]))
     cluster.start_nodes([1, 2])
     [(error, _, _, partitions)] = response.topics
-    with check_symptom():
-        assert error != 0 or len(partitions) == 2
+    assert error != 0 or len(partitions) == 2
