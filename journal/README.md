@@ -31,6 +31,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [old-disks](design/old-disks.md): why a view change with every member is not enough.
 - [freshness](design/freshness.md): the proof of freshness in the protocol.
 - [freshness-witness](design/freshness-witness.md): proving a disk current across restarts of the process.
+- [volume-positions](design/volume-positions.md): a restore of one volume beside a busy or absent one.
 - [cloned-disks](design/cloned-disks.md): telling a moved disk from its original.
 - [forks](design/forks.md): finding forks that the protocol cannot see.
 - [metadata-lineage](design/metadata-lineage.md): a restored control group.

@@ -1,4 +1,4 @@
-# Bug 171: a boot that lacks one disk hides a restore of the other (open)
+# Bug 171: a boot that lacks one disk hides a restore of the other
 
 - **Found by** the `upkeep` tester.
 - **Symptom:** A partition's only member, or all three, rebooted on a snapshot of one disk. The second disk was unmounted, or had been removed from
@@ -6,6 +6,5 @@
 - **Cause:** The restored node record lists an absent volume, so `needs_new_disk_id` selects a new disk ID without marking the directory as restored.
   `describe_disk_rollback` then finds nothing: the ID is not retired, and the generation and the WAL positions belong to another ID.
   By reading, any other cause of a new ID hides a restore too.
-- **No fix was tried.** A node could register with its previous disk ID and generation too. A retired previous ID would show the removed disk,
-  although an intact disk that returns alone also has one. The unmounted disk needs WAL positions for each directory.
-- **Test:** `tests/process/restore/test_absent_disk_hides_restore.py`, an expected failure, for one member and a removed disk.
+- **Fix:** From format 8, [one position for each volume](../design/volume-positions.md).
+- **Tests:** `VolumeRestore.*`, `tests/process/restore/test_absent_disk_hides_restore.py`.

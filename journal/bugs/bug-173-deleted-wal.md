@@ -1,4 +1,4 @@
-# Bug 173: a running node acknowledges appends into a deleted WAL (open until the next scrub)
+# Bug 173: a running node acknowledges appends into a deleted WAL
 
 - **Found by** the `quorum` tester.
 - **Symptom:** `shard-0/wal` was deleted below each running node in turn, and the cluster stayed healthy. After a kill of all nodes, 3 of 103
@@ -8,5 +8,6 @@
   its applied entries and then fails its disk. The next boot treats the WAL as after a deletion below a stopped node.
 - **Test:** `tests/process/damage/test_deleted_wal.py`.
 - **Cost:** One `open` for each shard and pass. A node with one disk exits, also if its data directory was renamed while it ran.
-- **Open:** Until that pass and its checkpoints, the node acknowledges into the deleted file (`test_no_acknowledgement_before_next_scrub`). A check each second
-  would shorten that time, and only one for each write would end it. Neither was tried, for lack of time. A deleted `end-position` returns only at a boot.
+- **Second fix:** Before it reports entries as durable, the shard reads the link count of its open WAL with one `statx`. At 0 it reports none any more, and takes
+  the same path. The writer itself continues, because the checkpoints of that path wait for WAL positions. `statx` asks for no times, so that it dirties no inode. Its cost in an append was not measured.
+- **Left to the scrubber:** A WAL that is renamed away keeps its link and its bytes. A deleted `end-position` returns only at a boot, and holds no record.

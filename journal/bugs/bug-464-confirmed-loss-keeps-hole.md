@@ -22,3 +22,7 @@ that of the checkpoint or of the recorded head.
 
 **Cost.** No format or message changes. Readable commands after the hole, such as consumer offsets, are part of the accepted loss; `recover-metadata`
 restores those of the control group. A member that runs 1.4.0 keeps its hole, and its group waits.
+
+**A wait of its test.** The test waited for the purge of a new node's writes of format 1, and in rare runs the WAL's tail never advanced. That happened in 2 of about 150
+boots of 1.5.0. In the traced one, the node had raised its format level 1 ms before it created its first replica. Its WAL had no older write, so no purge was due. The product
+was right, and the test now waits until the node is idle.

@@ -1,4 +1,4 @@
-# Bug 535: the last survivor of a sealed partition was decommissioned without `--force` (partly open)
+# Bug 535: the last survivor of a sealed partition was decommissioned without `--force`
 
 - **Found by** the `upkeep` tester.
 - **Symptom:** two of three members returned with empty disks, and the stopped survivor was then removed without a refusal. It cannot boot afterwards, so no salvage can read it.
@@ -6,5 +6,6 @@
 - **Fix:** a node that reports a waiting learner is none.
 - **Test:** `tests/process/salvage/test_survivor_beside_empty_disks.py`.
 - **Cost:** none.
-- **What remains:** the first seconds after such a node's boot, before its report. The test showed that without its wait. The `probes` tester also showed
-  that a lagging or restored member counts, since no log positions are compared; that is the expected failure, and no fix for it was tried.
+- **Second fix:** That rule missed a lagging or restored member, and an empty one before its first report. No member counts as a survivor any more: each member
+  of a sealed partition without a primary needs `--force`, or the deletion of the topic. A lost member can hold the last records as well as a stopped one.
+- **Rejected:** Comparing log positions. The node that is to be removed is down, so its position is unknown.

@@ -34,7 +34,7 @@ TEST_P(LargeSnapshot, RefillsAWipedNode) {
 INSTANTIATE_TEST_SUITE_P(FormatVersions, LargeSnapshot, testing::Values(3, 4));
 
 // The preferred primary returns and first reaches only a backup, which caches no entry. Its
-// transfer from that backup would take hours. The interim primary caches every entry.
+// transfer from that backup would take minutes. The interim primary caches every entry.
 class SlowTransfer : public HistoryFixture {
  protected:
   static constexpr int kRecordCount = 40;
@@ -44,7 +44,7 @@ class SlowTransfer : public HistoryFixture {
   static node::NodeOptions make_slow_options() {
     node::NodeOptions options;
     options.transfer_chunk_size = 1;
-    options.transfer_rate = 1;
+    options.transfer_rate = 10;
     return options;
   }
 
@@ -84,6 +84,25 @@ TEST_F(SlowTransfer, EndsOnceTheLogHasOvertakenIt) {
   EXPECT_LT(world.get_elapsed_time() - start, 1s);
   expect_equal_replicas();
   EXPECT_EQ(cluster.call_admin(1, "cluster.verify").at("differences"), Json::array());
+}
+
+TEST_F(SlowTransfer, KeepsItsRecordsForSalvageAcrossACrash) {
+  const std::uint64_t chunk_size = get_statistics(3).transfers.transferred_bytes;
+  wait_until([&] { return get_statistics(3).transfers.transferred_bytes >= 3 * chunk_size; },
+             "further imports");
+  for (const int index : {1, 2}) cluster.get_node(index).kill_process();
+  world.run_for(1s);
+  const auto salvage_batches = [&](int offset) {
+    return cluster
+        .call_admin(3, "partition.read_replica",
+                    {{"topic", "events"}, {"partition", 0}, {"node_id", 3}, {"offset", offset}})
+        .at("batches");
+  };
+  const Json imported = salvage_batches(3);
+  ASSERT_NE(imported, "");
+  start_nodes({3});
+  world.run_for(1s);
+  EXPECT_EQ(salvage_batches(3), imported);
 }
 
 }  // namespace

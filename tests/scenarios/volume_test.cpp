@@ -264,6 +264,37 @@ TEST_F(Volumes, FailureOfTheNewerOneDuringABootIsNoRollback) {
   expect_records("first0");
 }
 
+// The learner that replaced the member for a while stays closed, and cannot be archived.
+TEST_F(Volumes, FinalizeWaitsForAStandby) {
+  const std::string member_path = find_directory();
+  const std::string standby_path = get_other_directory(member_path) + "/shard-0/16-0";
+  node.kill_process();
+  inject_errors(member_path);
+  start_nodes({1});
+  for (Json learner; learner.is_null() || learner.at("head_op") == 0; world.run_for(50us)) {
+    ASSERT_LT(world.get_elapsed_time(), 60s);
+    learner = cluster.find_replica(1);
+  }
+  for (const int index : {2, 3}) cluster.get_node(index).kill_process();
+  world.run_for(1s);
+  cluster.stop_node(1);
+  node.machine.set_disk_hook(nullptr);
+  start_nodes({1});
+  inject_errors(standby_path, DiskFault::kNoSpace);
+  start_nodes({2, 3});
+  for (int poll_count = 0; poll_count < 20; ++poll_count) {
+    world.run_for(1s);
+    const Result<Json> progress = cluster.try_admin(2, "upgrade.finalize");
+    ASSERT_FALSE(progress && progress->at("is_complete") == true);
+  }
+  ASSERT_EQ(cluster.find_replica(1).at("format_version"), format::kSupportedVersions.max.value);
+  node.machine.set_disk_hook(nullptr);
+  cluster.poll_admin(2, "upgrade.finalize", {});
+  node.options.format_versions.min = format::kSupportedVersions.max;
+  start_nodes({1});
+  expect_records("first0");
+}
+
 TEST_F(Volumes, UndetectedRollbackOfOneFormsNoMajority) {
   const std::string path = find_directory();
   const environment::DiskImage image = files.capture_image();
@@ -388,6 +419,34 @@ TEST_F(VolumeMove, ReplicaKeepsItsMembershipAndProof) {
   EXPECT_THAT(find_paths(1, "/segments/"), testing::Each(testing::Not(HasSubstr(source))));
   start_nodes({3});
   expect_records("first0 last0 moved0");
+}
+
+TEST_F(Volumes, MoveLeavesNoCallOfAVerificationUnanswered) {
+  const std::string source = find_directory();
+  const Duration start = world.get_elapsed_time();
+  int started_count = 0;
+  int consistent_count = 0;
+  bool is_moving = false;
+  node.machine.set_disk_hook([&](const environment::DiskOperation& operation) {
+    is_moving |= operation.path.ends_with("/incoming");
+    return DiskFault::kNone;
+  });
+  files.limit_reported_space(source, 64 << 20);
+  const std::string target_path = get_other_directory(source) + "/shard-0/16-0/segments/";
+  while (find_paths(1, target_path).empty()) {
+    ASSERT_LT(world.get_elapsed_time() - start, 60s);
+    if (is_moving) {
+      ++started_count;
+      cluster.get_node(2).node->call_admin("cluster.verify", {}, [&](const Result<Json>& result) {
+        consistent_count += result && result->at("is_consistent") == true ? 1 : 0;
+      });
+    }
+    world.run_for(200us);
+  }
+  world.run_for(30s);
+  node.machine.set_disk_hook(nullptr);
+  EXPECT_GT(started_count, 0);
+  EXPECT_EQ(consistent_count, started_count);
 }
 
 class InterruptedMove : public testing::TestWithParam<DiskFault> {};
