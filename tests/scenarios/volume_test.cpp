@@ -422,6 +422,11 @@ TEST_F(VolumeMove, ReplicaKeepsItsMembershipAndProof) {
 }
 
 TEST_F(Volumes, MoveLeavesNoCallOfAVerificationUnanswered) {
+  // A call reads one file after another, so it outlasts the close of the source.
+  cluster.call_admin(1, "topic.alter",
+                     {{"name", "events"}, {"config", {{"segment.bytes", "4096"}}}});
+  append_records(std::string(3000, 'v'), 30);
+  cluster.wait_until_idle();
   const std::string source = find_directory();
   const Duration start = world.get_elapsed_time();
   int started_count = 0;
@@ -441,7 +446,7 @@ TEST_F(Volumes, MoveLeavesNoCallOfAVerificationUnanswered) {
         consistent_count += result && result->at("is_consistent") == true ? 1 : 0;
       });
     }
-    world.run_for(200us);
+    world.run_for(2ms);
   }
   world.run_for(30s);
   node.machine.set_disk_hook(nullptr);

@@ -62,6 +62,8 @@ TEST(WalOverflow, FreesATailThatOldRecordsPutOneRingBehindTheHead) {
     if (path.starts_with("/data/shard-0/records-"))
       old_records[path] = node.get_files().read_file(path);
   }
+  // The checkpoint that covers this entry is unknown to the old records.
+  node.host->apply_entries(make_group(1));
   while (node.host->get_store().get_wal_position() + (2 * io::kBlockSize) <= end) {
     node.write_entries({0});
     node.host->apply_entries(make_group(0));
