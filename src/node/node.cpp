@@ -57,8 +57,8 @@ void start_final_checkpoints(Shard& shard) {
   // The clients of a group that no other member has taken over wait until the successor has booted.
   bool is_urgent = false;
   shard.get_replicas()->for_each_replica(
-      [&](const HostedReplica& replica) { is_urgent |= replica.is_leading(); });
-  shard.get_replicas()->for_each_replica([is_urgent](HostedReplica& replica) {
+      [&](const replica::HostedReplica& replica) { is_urgent |= replica.is_leading(); });
+  shard.get_replicas()->for_each_replica([is_urgent](replica::HostedReplica& replica) {
     replica.stop_admitting();
     replica.get_checkpointer().start_final_checkpoint(is_urgent);
   });
@@ -169,8 +169,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     if (operation == "node.status") {
       readiness_->check_readiness(
           *agent_, [this, on_done = std::move(on_done)](Readiness readiness) mutable {
-            collect_node_status(shards_, options_, *agent_, std::move(readiness),
-                                volumes_.list_statuses(), std::move(on_done));
+            collect_node_status(shards_, options_, *agent_, make_storage_report(),
+                                std::move(readiness), volumes_.list_statuses(), std::move(on_done));
           });
     } else if (operation == "topic.alter") {
       alter_topic(shards_, *agent_, options_.control.record_deletion_delay, arguments,
@@ -368,7 +368,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     const bool is_draining = is_drain_requested_ || health_monitor_->is_slow();
     shards_.post_to_all([is_draining](Shard& shard) {
       if (const ShardReplicas* replicas = shard.get_replicas())
-        replicas->for_each_set([=](ReplicaSet& set) { set.set_draining(is_draining); });
+        replicas->for_each_set([=](replica::ReplicaSet& set) { set.set_draining(is_draining); });
     });
   }
 
@@ -452,7 +452,12 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     const control::NodeInfo* registered = agent_->get_metadata()->find_node(options_.node_id);
     if (registered != nullptr && registered->process_id == identity_.process_id)
       boot_positions_.release_positions(*store_);
-    control::NodeReport report = load_.add_load(levels_->get_report());
+    return load_.add_load(make_storage_report());
+  }
+
+  control::NodeReport make_storage_report() const {
+    if (!levels_) return {};
+    control::NodeReport report = levels_->get_report();
     if (boot_positions_.is_pinned()) report.wal_positions = boot_positions_.get_positions();
     // Nothing waits for the rewrite of that file after an interrupted change of the level.
     if (boot_positions_.has_file()) report.converted_version = {};
@@ -515,7 +520,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     // The release that the cluster accepts might refuse the directory that this one formatted.
     if (error.code == ErrorCode::kUnsupportedVersion && store_ &&
         store_->get_record().cluster_id == ClusterId{}) {
-      for (const VolumeStatus& volume : volumes_.list_statuses()) {
+      for (const replica::VolumeStatus& volume : volumes_.list_statuses()) {
         if (!volume.failure.empty()) continue;
         if (const Result<> erased = storage::erase_directory(loop_.get_disk(), volume.path);
             !erased)

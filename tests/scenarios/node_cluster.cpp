@@ -1,5 +1,7 @@
 #include "node_cluster.h"
 
+#include <set>
+
 #include "base/log.h"
 
 namespace vrlog::control {
@@ -42,10 +44,13 @@ NodeCluster::NodeCluster(std::uint32_t node_count, std::uint32_t rack_count,
   set_log_level(std::getenv("VRLOG_TEST_LOG") == nullptr ? LogLevel::kOff : LogLevel::kInfo);
   options_.data_directory = "/data";
   options_.build_id = "old";
-  options_.storage.wal_size = 256 << 10;
-  options_.storage.reserve_file_size = 4096;
-  options_.storage.min_available_bytes = 0;
-  for (std::uint32_t node = 1; node <= 3; ++node)
+  if (options_.storage.wal_size == storage::StorageOptions{}.wal_size)
+    options_.storage.wal_size = 256 << 10;
+  if (options_.storage.min_available_bytes == storage::StorageOptions{}.min_available_bytes) {
+    options_.storage.reserve_file_size = 4096;
+    options_.storage.min_available_bytes = 0;
+  }
+  for (std::uint32_t node = 1; node <= (node_count == 1 ? 1 : 3); ++node)
     options_.seeds.push_back({fmt::format("host-{}", node), kPeerPort});
   for (std::uint32_t node = 1; node <= node_count; ++node) add_machine(node).start_process();
 }
@@ -81,8 +86,10 @@ Result<Json> NodeCluster::try_admin(std::uint32_t index, const std::string& oper
   const auto result = std::make_shared<std::optional<Result<Json>>>();
   node.node->call_admin(operation, arguments,
                         [result](Result<Json> response) { result->emplace(std::move(response)); });
-  if (!world.run_until([&] { return result->has_value(); }, 30s))
+  if (!world.run_until([&] { return result->has_value() || !node.process->is_alive(); }, 30s))
     throw std::runtime_error(operation + " did not return");
+  if (!*result)
+    return make_error(ErrorCode::kTimeout, "node {} exited during {}", index, operation);
   return **result;
 }
 
@@ -108,6 +115,27 @@ Json NodeCluster::poll_admin(std::uint32_t index, const std::string& operation,
 Json NodeCluster::wait_until_healthy(std::uint32_t index) {
   return poll_admin(index, "cluster.status", {{"max_groups", 3}},
                     {{"is_healthy", true}, {"moving_group_count", 0}});
+}
+
+std::string NodeCluster::find_pending_work() {
+  std::set<Json> versions;
+  for (int index = 1; index <= count_nodes(); ++index) {
+    const environment::Process* process = get_node(index).process;
+    if (process == nullptr || !process->is_alive() || process->is_paused()) continue;
+    const Result<Json> status = try_admin(index, "node.status");
+    const std::string work =
+        status ? status->at("pending_work").get<std::string>() : status.error().message;
+    if (!work.empty()) return fmt::format("node {}: {}", index, work);
+    versions.insert(status->at("metadata_version"));
+  }
+  return versions.size() > 1 ? "the nodes have different metadata" : "";
+}
+
+void NodeCluster::wait_until_idle() {
+  const Duration deadline = world.get_elapsed_time() + 60s;
+  for (std::string work; !(work = find_pending_work()).empty(); world.run_for(20ms)) {
+    if (world.get_elapsed_time() > deadline) throw std::runtime_error("not idle: " + work);
+  }
 }
 
 Json NodeCluster::find_replica(std::uint32_t index, std::string_view topic) {
