@@ -199,6 +199,9 @@ class Backend {
 
   // Runs on_done once describe_partition reflects the exit of any peer that preceded this call.
   virtual void check_peers(Task on_done) { on_done(); }
+  // Whether describe_partition names a substitute for a leader that has just exited, and will
+  // probably name the next primary in a moment.
+  virtual bool is_failover_in_progress() { return false; }
   // Returns whether any peer has refused a connection after time.
   virtual bool was_peer_down_since(MonotonicTime /*time*/) const { return false; }
   // Returns whether this node avoids node for its silence, or has just done so. Other nodes may

@@ -23,6 +23,8 @@ constexpr Duration kMetadataCacheLifetime = 200ms;
 constexpr Duration kMetadataLoadTimeout = 1s;
 // Long enough for a view change and for the report of its result.
 constexpr Duration kResetLifetime = 2s;
+// How long Metadata may wait for the successor of a leader that has exited.
+constexpr Duration kMaxFailoverWait = 250ms;
 // librdkafka's default reconnect.backoff.max.ms.
 constexpr Duration kMaxClientReconnectBackoff = 10s;
 
@@ -339,6 +341,24 @@ NodeId KafkaBackend::choose_substitute_leader(const kafka::PartitionInfo& info) 
   const auto available = std::find_if(successors.rbegin(), successors.rend(),
                                       [this](NodeId node) { return !is_unavailable(node); });
   return available != successors.rend() ? *available : successors.front();
+}
+
+bool KafkaBackend::is_failover_in_progress() {
+  const MonotonicTime now = loop_.get_monotonic_time();
+  if (std::exchange(failover_generation_, view_.generation) != view_.generation) {
+    std::set<NodeId> nodes = view_.down_nodes;
+    for (const auto& [node, time] : view_.reset_times) nodes.insert(node);
+    std::erase_if(nodes, [this](NodeId node) { return !is_unavailable(node); });
+    std::erase_if(failover_deadlines_, [&](const auto& entry) { return !nodes.contains(entry.first); });
+    for (const NodeId node : nodes) {
+      MonotonicTime& end_time = failover_deadlines_.try_emplace(node, now + kMaxFailoverWait).first->second;
+      const auto is_led = [node](const auto& entry) {
+        return entry.second.leader == node && entry.first.topic >= kFirstUserTopic;
+      };
+      if (now < end_time && std::ranges::none_of(view_.leaders, is_led)) end_time = now;
+    }
+  }
+  return std::ranges::any_of(failover_deadlines_, [now](const auto& entry) { return now < entry.second; });
 }
 
 bool KafkaBackend::is_offline(NodeId node) const {

@@ -80,6 +80,7 @@ class KafkaBackend final : public kafka::Backend {
   bool is_topic_creation_automatic() const override;
   void list_data_directories(Function<void(std::vector<kafka::DirectoryUsage>)> on_done) override;
   void check_peers(Task on_done) override { peer_check_(std::move(on_done)); }
+  bool is_failover_in_progress() override;
   bool was_peer_down_since(MonotonicTime time) const override;
   kafka::PartitionInfo describe_partition(GroupId group) override;
   void expect_leader_epoch(GroupId group, LeaderEpoch epoch) override;
@@ -143,6 +144,9 @@ class KafkaBackend final : public kafka::Backend {
   // When control_primary_ reported each of the nodes that are down.
   std::map<NodeId, MonotonicTime> down_times_;
   NodeId control_primary_;
+  // Until when Metadata waits for each unavailable node's successors, as of this view generation.
+  std::map<NodeId, MonotonicTime> failover_deadlines_;
+  std::uint64_t failover_generation_ = 0;
   std::map<TopicId, kafka::TopicInfo> topics_;
   // The keys are the names in topics_.
   absl::flat_hash_map<std::string_view, const kafka::TopicInfo*> topics_by_name_;

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "format/entry_limits.h"
+#include "partition/initial_epoch.h"
 #include "partition/retention.h"
 
 namespace vrlog::partition {
@@ -15,7 +16,6 @@ constexpr std::size_t kMaxEntrySize = std::size_t{1} << 20U;
 constexpr std::int64_t kResumptionTimeoutMs = 250;
 // The log time until which the producers of a deleted topic are expected in its successor.
 constexpr LogTime kSuccessionEndTime{3'600'000};
-constexpr std::size_t kMaxRefusedConnectionCount = 4096;
 
 }  // namespace
 
@@ -34,7 +34,7 @@ void AppendHandler::start_leading() {
   segment_size_ = last_span.size;
   segment_first_time_ = last_span.first_time;
   leader_epoch_ = log.get_leader_epoch();
-  origins_ = log.origins.copy_for_primary();
+  order_.start_leading();
   raise_leader_epoch();
 }
 
@@ -57,7 +57,7 @@ void AppendHandler::raise_leader_epoch() {
 void AppendHandler::stop_leading() {
   context_.state.producers.discard_proposals();
   entry_ = {};
-  entry_origins_.clear();
+  order_.take_entry_origins();
   std::exchange(replies_, {})(vsr::Outcome::kNotExecuted);
   for (DeferredAppend& append : std::exchange(deferred_, {})) append.responder.send_not_executed();
   duplicates_.stop_leading();
@@ -76,14 +76,13 @@ void AppendHandler::handle_append(const vsr::Request& request, Responder respond
       std::cmp_not_equal(batch.get_record_count(), request.offset_count)) {
     return responder.send_reply(AppendReply{.status = Status::kInvalidRequest});
   }
-  // A duplicate is refused too, because the salvaged copy may lack its original.
-  if (context_.host.is_sealed()) return refuse_batch(batch, responder);
+  if (context_.host.is_sealed()) return handle_sealed_append(request.body, std::move(responder));
   switch (admit_batch(batch)) {
     case Verdict::kAppend:
-      if (request.origin && !admit_origin(*request.origin))
+      if (request.origin && !order_.admit_batch(*request.origin, next_offset_))
         return responder.send_reply(AppendReply{.status = Status::kOutOfOrderSequence});
       accept_batch(batch, std::move(responder));
-      if (request.origin) record_origin(*request.origin);
+      if (request.origin) order_.record_batch(*request.origin, next_offset_, entry_log_time_);
       return;
     case Verdict::kDuplicate:
       return resolve_append({request.body, std::move(responder)});
@@ -106,33 +105,18 @@ void AppendHandler::handle_oversized_batch(Bytes batch, Responder responder) {
       {Buffer::copy_from(batch.first(storage::kBatchHeaderSize)), std::move(responder), true});
 }
 
-bool AppendHandler::admit_origin(const vsr::Origin& origin) {
-  auto& [refused, previously_refused] = refused_connections_;
-  if (refused.contains(origin.connection_nonce) ||
-      previously_refused.contains(origin.connection_nonce))
-    return false;
-  LogTime connect_time;
-  if (!origin.previous_offset && origin.connect_time_ms) {
-    // Log time never runs ahead of real time, so the result can only be too early.
-    connect_time = context_.get_log_time();
-    const std::int64_t now_ms = context_.loop.get_monotonic_time().time_since_epoch() / 1ms;
-    connect_time = connect_time - (now_ms + 1 - *origin.connect_time_ms);
-  }
-  if (!origins_.may_be_overtaken(origin, connect_time)) return true;
-  refused.insert(origin.connection_nonce);
-  if (refused.size() == kMaxRefusedConnectionCount) previously_refused = std::exchange(refused, {});
-  // Producers that share a client ID could otherwise keep this one out for as long as they are
-  // forwarded. They are refused instead, and then look for the leader.
-  if (!origin.is_forwarded)
-    origins_.record_batch({origin.client_hash, origin.node}, next_offset_, context_.get_log_time());
-  return false;
-}
-
-void AppendHandler::record_origin(const vsr::Origin& origin) {
-  const BatchOrigin recorded{origin.client_hash, origin.node};
-  if (entry_origins_.empty() || entry_origins_.back() != recorded)
-    entry_origins_.push_back(recorded);
-  origins_.record_batch(recorded, next_offset_, entry_log_time_);
+// Neither answer may claim more than is known: a salvage may or may not have copied a stored batch.
+void AppendHandler::handle_sealed_append(const Buffer& bytes, Responder responder) {
+  const BatchView batch(bytes);
+  const ProducerTable& producers = context_.state.producers;
+  if (!batch.is_idempotent() || !producers.may_have_stored(batch) ||
+      duplicates_.take_mismatch(batch))
+    return refuse_batch(batch, responder);
+  const std::optional<ProducerBatch> original = producers.find_original(batch);
+  if (original && original->base_offset < context_.host.get_salvageable_end() &&
+      !context_.config.is_deleted)
+    return duplicates_.check_batch(bytes, *original, std::move(responder));
+  responder.on_reply({.outcome = vsr::Outcome::kUnknown});
 }
 
 ProducerTable::Verdict AppendHandler::admit_batch(BatchView batch) {
@@ -151,7 +135,7 @@ ProducerTable::Verdict AppendHandler::admit_batch(BatchView batch) {
   }
   if (verdict != Verdict::kUnknownProducer) return verdict;
   return producers.resume_producer(batch, context_.get_log_time(),
-                                   get_predecessor_timeout_ms(batch.get_producer_id()));
+                                   get_predecessor_timeout_ms(batch));
 }
 
 Offset AppendHandler::get_undelete_offset() const {
@@ -163,13 +147,15 @@ Offset AppendHandler::get_undelete_offset() const {
   return first->start_offset;
 }
 
-std::int64_t AppendHandler::get_predecessor_timeout_ms(std::int64_t producer_id) const {
+std::int64_t AppendHandler::get_predecessor_timeout_ms(BatchView batch) const {
   const LogState& log = context_.state.log;
   const bool may_have_expired =
       context_.host.get_format_version() >= ExpiredProducers::kFirstVersion
-          ? log.expired_producers.may_contain(producer_id)
+          ? log.expired_producers.may_contain(batch.get_producer_id())
           : log.last_expiry_time >= LogTime{kProducerLifetimeMs};
-  const bool may_have_moved =
+  const bool is_new_producer = was_issued_after(batch.get_producer_epoch(), context_.group.topic) &&
+                               get_undelete_offset() == Offset{0};
+  const bool may_have_moved = !is_new_producer &&
       context_.config.may_have_predecessor && context_.get_log_time() < kSuccessionEndTime;
   return may_have_expired || may_have_moved ? kResumptionTimeoutMs : kSequenceGapTimeoutMs;
 }
@@ -274,10 +260,10 @@ void AppendHandler::propose_entry() {
   // The encoded header ends with the length of AppendCommand::batches.
   boost::endian::store_little_u32(entry_.data() + entry_header_size_ - sizeof(std::uint32_t),
                                   entry_.size() - entry_header_size_);
+  const std::vector<BatchOrigin> origins = order_.take_entry_origins();
   if (const FormatVersion version = context_.host.get_format_version();
       version >= vsr::Origin::kFirstVersion)
-    CHECK(format::append_value(entry_, entry_origins_, version));
-  entry_origins_.clear();
+    CHECK(format::append_value(entry_, origins, version));
   previous_entry_size_ = entry_.size();
   previous_batch_count_ = replies_.recipients.size();
   context_.leadership.record_proposal(next_offset_, context_.loop.get_monotonic_time());

@@ -1,11 +1,10 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include <vector>
 
 #include "base/lifetime.h"
 #include "partition/duplicate_checker.h"
+#include "partition/unsequenced_order.h"
 
 namespace vrlog::partition {
 
@@ -21,6 +20,7 @@ class AppendHandler {
   void flush_appends();
   // Resumes appends once the disk has space, and follows TopicConfig::min_leader_epoch.
   void handle_tick();
+  void prepare_handover() { order_.prepare_handover(); }
 
  private:
   // The replies to the batches of one entry.
@@ -45,20 +45,17 @@ class AppendHandler {
 
   bool is_waiting_for_space() const { return unsequenced_refusal_ || context_.is_disk_full(); }
   void handle_oversized_batch(Bytes batch, Responder responder);
+  void handle_sealed_append(const Buffer& bytes, Responder responder);
   // Handles a request that is mirrored, or is sent to a mirror target.
   void handle_mirrored_append(const vsr::Request& request, Responder responder);
   Status find_mirror_refusal(const vsr::Request& request) const;
   void skip_offsets(std::uint32_t offset_count, Responder responder);
-  // Returns false if a later batch of the same producer may have been stored.
-  bool admit_origin(const vsr::Origin& origin);
-  // Follows accept_batch.
-  void record_origin(const vsr::Origin& origin);
   ProducerTable::Verdict admit_batch(BatchView batch);
   // Returns the offset below which the records precede the last undelete of a topic with a shared
   // name, or else 0.
   Offset get_undelete_offset() const;
   // Returns how long a batch of an unknown producer waits for its predecessors.
-  std::int64_t get_predecessor_timeout_ms(std::int64_t producer_id) const;
+  std::int64_t get_predecessor_timeout_ms(BatchView batch) const;
   // Proposes TopicConfig::min_leader_epoch if the partition is below it.
   void raise_leader_epoch();
   void log_full_table();
@@ -76,7 +73,7 @@ class AppendHandler {
   LeaderEpoch leader_epoch_;
   std::uint64_t segment_size_ = 0;
   LogTime segment_first_time_;
-  OriginTable origins_;
+  UnsequencedOrder order_{context_};
 
   // The encoded AppendCommand that is being filled, or empty.
   BufferBuilder entry_;
@@ -85,7 +82,6 @@ class AppendHandler {
   Offset entry_start_offset_;
   LogTime entry_log_time_;
   std::int64_t entry_append_time_ = -1;
-  std::vector<BatchOrigin> entry_origins_;
   PendingReplies replies_;
   // The sizes of the previous entry predict those of the next.
   std::size_t previous_entry_size_ = 0;
@@ -96,9 +92,6 @@ class AppendHandler {
   // A batch without a sequence was refused with this status. Its successors may be in flight, and
   // must not be stored ahead of its retry.
   std::optional<Status> unsequenced_refusal_;
-  // The nonces of the last connections that admit_origin refused. Their batches in flight must not
-  // be stored ahead of the retry. The first set replaces the second when it is full.
-  std::array<absl::flat_hash_set<std::uint64_t>, 2> refused_connections_;
   MonotonicTime next_warning_time_;
   Lifetime lifetime_;
 };

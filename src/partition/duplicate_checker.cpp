@@ -43,6 +43,22 @@ AppendReply make_duplicate_reply(const Context& context, const ProducerBatch& or
 
 bool is_header_only(Bytes batch) { return batch.size() < BatchView(batch).get_size(); }
 
+// The records of original have expired. A retry of KafkaJS has new timestamps, and so differs.
+Comparison compare_crcs(const ProducerBatch& original, Bytes batch) {
+  const bool is_stamped = original.append_time >= 0;
+  if (!original.crc || original.record_count != BatchView(batch).get_record_count() ||
+      (is_stamped && is_header_only(batch)))
+    return Comparison::kEqual;
+  std::vector<std::uint8_t> stamped;
+  if (is_stamped) {
+    stamped.assign(batch.begin(), batch.end());
+    stamp_append_time(stamped, original.append_time);
+    batch = stamped;
+  }
+  return batch_field::Crc::load(batch.data()) == *original.crc ? Comparison::kEqual
+                                                               : Comparison::kDifferent;
+}
+
 }  // namespace
 
 void compare_batches(io::EventLoop& loop, std::unique_ptr<io::DiskQueue>& queue,
@@ -102,7 +118,7 @@ void DuplicateChecker::compare_records(const Result<Buffer>& stored) {
   const Check& check = checks_.front();
   if (!stored || stored->empty()) {
     const bool has_expired = check.original.base_offset < context_.state.log.start_offset;
-    return finish_check(has_expired ? Comparison::kEqual : Comparison::kUnreadable);
+    return finish_check(has_expired ? compare_crcs(check.original, check.batch) : Comparison::kUnreadable);
   }
   compare_batches(context_.loop, decompression_queue_, *stored, check.batch,
                   [this](Comparison comparison) { finish_check(comparison); });

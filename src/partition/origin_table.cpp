@@ -1,5 +1,7 @@
 #include "partition/origin_table.h"
 
+#include "format/features.h"
+
 namespace vrlog::partition {
 
 void OriginTable::Row::merge_row(const Row& other) {
@@ -9,9 +11,15 @@ void OriginTable::Row::merge_row(const Row& other) {
   origin.node = node;
 }
 
+void OriginTable::select_format(FormatVersion version) {
+  if (!has_feature(version, Feature::kOrigins)) *this = {};
+  max_row_count_ = has_feature(version, Feature::kManyOrigins) ? kMaxRowCount : kMaxFormat7RowCount;
+  while (rows_.size() > max_row_count_) evict_rows();
+}
+
 OriginTable OriginTable::copy_for_primary() const {
   OriginTable copy = *this;
-  copy.max_row_count_ = kMaxPrimaryRowCount;
+  copy.max_row_count_ = kMaxRowCount;
   return copy;
 }
 

@@ -6,22 +6,19 @@
 
 namespace vrlog::partition {
 
-// Records through which nodes the batches without idempotence were stored.
-//
-// A producer has one connection to each node, so only a batch that came through another node can
-// overtake one of its batches. That batch was stored after the overtaken one's connection was
-// opened, and after all earlier batches of that connection.
-//
-// That also describes the first batch of a producer that has moved, which is therefore refused too.
-// Record timestamps cannot tell the two apart, because an application can set them to any value.
+// Records through which nodes each client's batches without idempotence were stored. See
+// UnsequencedOrder.
 class OriginTable {
  public:
   // The clients that appended least recently share one row, which can only cause more refusals.
-  // Changing it changes the replicated state, and needs a new format version.
-  static constexpr std::size_t kMaxRowCount = 1024;
-  // The limit of a primary's copy, which is in no snapshot.
-  static constexpr std::size_t kMaxPrimaryRowCount = 65536;
+  // Changing either limit changes the replicated state, and needs a new format version.
+  static constexpr std::size_t kMaxRowCount = 65536;
+  // Replaces it below Feature::kManyOrigins, except in a primary's copy.
+  static constexpr std::size_t kMaxFormat7RowCount = 1024;
 
+  bool is_empty() const { return rows_.empty(); }
+  // Adopts the limit of version, and evicts the rows that exceed it.
+  void select_format(FormatVersion version);
   OriginTable copy_for_primary() const;
   // A batch of origin was stored below end_offset, at log_time.
   void record_batch(const BatchOrigin& origin, Offset end_offset, LogTime log_time);
@@ -77,7 +74,7 @@ class OriginTable {
   std::vector<Row> rows_;
   // Applies to every client that has no row.
   Row shared_row_;
-  std::size_t max_row_count_ = kMaxRowCount;
+  std::size_t max_row_count_ = kMaxFormat7RowCount;
 };
 
 }  // namespace vrlog::partition

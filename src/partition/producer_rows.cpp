@@ -4,13 +4,16 @@
 
 #include "base/checksum.h"
 #include "base/varint.h"
+#include "format/features.h"
 #include "partition/expired_producers.h"
 
 namespace vrlog::partition {
 namespace {
 
 constexpr std::size_t kVarintsPerBatch = 4;
-constexpr std::size_t kMaxWindowSize = kProducerWindowSize * kVarintsPerBatch * kMaxVarintSize;
+constexpr std::size_t kCrcSize = sizeof(std::uint32_t);
+constexpr std::size_t kMaxWindowSize = kProducerWindowSize * ((kVarintsPerBatch * kMaxVarintSize) + kCrcSize);
+static_assert(kMaxWindowSize <= UINT8_MAX);
 // The append_time of a batch that has its producer's timestamps.
 constexpr std::int64_t kNoAppendTime = -1;
 constexpr std::int64_t kMinTimeUpdateIntervalMs = 60'000;
@@ -119,6 +122,10 @@ ProducerState ProducerRows::unpack_row(const Chunk& chunk, const Row& row) {
   ProducerState state{.producer_id = row.key, .epoch = row.epoch, .last_time = row.last_time};
   VarintReader reader{chunk.get_window(row)};
   while (state.window.size() < row.batch_count) state.window.push_back(read_batch(reader));
+  for (std::size_t index = 0; index < row.crc_count; ++index) {
+    state.window[row.batch_count - row.crc_count + index].crc =
+        boost::endian::load_little_u32(&reader.rest[index * kCrcSize]);
+  }
   return state;
 }
 
@@ -143,6 +150,8 @@ void ProducerRows::write_row(Table::WritableRow target, const Row& values, Bytes
   row.next_sequence = values.next_sequence;
   row.epoch = values.epoch;
   row.batch_count = values.batch_count;
+  row.crc_count = values.crc_count;
+  may_have_crcs_ |= row.crc_count > 0;
   chunk.set_window(row, window);
   chunk.min_time = std::min(chunk.min_time, row.last_time);
   // An outdated min_time would make an expiry visit the rows.
@@ -161,15 +170,27 @@ void ProducerRows::write_row(Table::WritableRow target, const Row& values, Bytes
   const Table::WritableRow target = table_.change_row(producer_id);
   const std::size_t old_count = target.row.epoch == epoch ? target.row.batch_count : 0;
   const std::size_t kept_count = std::min(old_count, kProducerWindowSize - batches.size());
+  const bool has_crcs = batches.front().crc.has_value();
+  const std::size_t kept_crc_count = has_crcs ? std::min<std::size_t>(target.row.crc_count, kept_count) : 0;
   const Row values{.last_time = log_time,
                    .next_sequence = get_next_sequence(batches.back()),
                    .epoch = epoch,
-                   .batch_count = static_cast<std::uint8_t>(kept_count + batches.size())};
+                   .batch_count = static_cast<std::uint8_t>(kept_count + batches.size()),
+.crc_count = static_cast<std::uint8_t>(has_crcs ? kept_crc_count + batches.size() : 0)};
   WindowBytes window;
   VarintWriter writer{window.data()};
-  if (kept_count > 0)
-    writer.write_bytes(skip_batches(target.chunk.get_window(target.row), old_count - kept_count));
+  const Bytes old_window = target.chunk.get_window(target.row);
+  if (kept_count > 0) {
+    const Bytes varints = old_window.first(old_window.size() - (target.row.crc_count * kCrcSize));
+    writer.write_bytes(skip_batches(varints, old_count - kept_count));
+  }
   for (const ProducerBatch& batch : batches) write_batch(writer, batch);
+  if (kept_crc_count > 0) writer.write_bytes(old_window.last(kept_crc_count * kCrcSize));
+  for (const ProducerBatch& batch : batches) {
+    if (!batch.crc) break;
+    boost::endian::store_little_u32(writer.position, *batch.crc);
+    writer.position += kCrcSize;
+  }
   write_row(target, values, {window.data(), writer.position});
 }
 
@@ -185,6 +206,15 @@ Result<> ProducerRows::store_producer(const ProducerState& state) {
              .batch_count = static_cast<std::uint8_t>(state.window.size())},
             {window.data(), writer.position});
   return {};
+}
+
+void ProducerRows::remove_crcs() {
+  if (!std::exchange(may_have_crcs_, false)) return;
+  std::vector<std::int64_t> producer_ids;
+  table_.visit_rows({}, [&](const Chunk& /*chunk*/, const Row& row) {
+    if (row.crc_count > 0) producer_ids.push_back(row.key);
+  });
+  for (const std::int64_t id : producer_ids) CHECK(store_producer(find_producer(id).value()));
 }
 
 void ProducerRows::expire_producers(LogTime min_time,
@@ -226,20 +256,22 @@ void ProducerRows::visit_producers(vsr::StateGeneration generation,
                     [&](const Chunk& chunk, const Row& row) { visit(unpack_row(chunk, row)); });
 }
 
-void ProducerRows::pack_producers(vsr::StateGeneration generation, BufferBuilder& output) const {
+void ProducerRows::pack_producers(vsr::StateGeneration generation, FormatVersion version, BufferBuilder& output) const {
+  const bool has_crcs = has_feature(version, Feature::kBatchCrcs);
   std::int64_t previous_id = 0;
   table_.visit_rows(generation, [&](const Chunk& chunk, const Row& row) {
-    VarintWriter writer{output.extend((4 * kMaxVarintSize) + row.window_size)};
+    VarintWriter writer{output.extend((5 * kMaxVarintSize) + row.window_size)};
     writer.write_difference(row.key, std::exchange(previous_id, row.key));
     writer.write_varint(row.last_time.value);
     writer.write_varint(static_cast<std::uint16_t>(row.epoch));
     writer.write_varint(row.batch_count);
-    writer.write_bytes(chunk.get_window(row));
+    if (has_crcs) writer.write_varint(row.crc_count);
+    writer.write_bytes(chunk.get_window(row).first(row.window_size - (has_crcs ? 0 : row.crc_count * kCrcSize)));
     output.truncate(writer.position - output.data());
   });
 }
 
-Result<> ProducerRows::unpack_producers(Bytes packed) {
+Result<> ProducerRows::unpack_producers(Bytes packed, FormatVersion version) {
   Row values;
   for (VarintReader reader{packed}; !reader.rest.empty();) {
     values.key = reader.read_difference(values.key);
@@ -247,15 +279,22 @@ Result<> ProducerRows::unpack_producers(Bytes packed) {
     values.epoch = static_cast<std::int16_t>(reader.read_varint());
     const std::uint64_t batch_count = reader.read_varint();
     TRY(check_batch_count(values.key, batch_count));
+    const std::uint64_t crc_count = has_feature(version, Feature::kBatchCrcs) ? reader.read_varint() : 0;
     const std::uint8_t* window_start = reader.rest.data();
     values.batch_count = batch_count;
     for (std::uint64_t index = 0; index < batch_count; ++index)
       values.next_sequence = get_next_sequence(read_batch(reader));
-    const Bytes window(window_start, reader.rest.data());
     if (reader.has_failed) {
       return make_error(ErrorCode::kCorruption, "producer_id={} has an invalid varint", values.key);
     }
-    write_row(table_.change_row(values.key), values, window);
+    if (crc_count > batch_count || crc_count * kCrcSize > reader.rest.size()) {
+      return make_error(ErrorCode::kCorruption,
+                        "producer_id={} has crc_count={} for batch_count={} and {} remaining bytes",
+                        values.key, crc_count, batch_count, reader.rest.size());
+    }
+    values.crc_count = crc_count;
+    reader.rest = reader.rest.subspan(crc_count * kCrcSize);
+    write_row(table_.change_row(values.key), values, Bytes(window_start, reader.rest.data()));
   }
   return {};
 }

@@ -18,7 +18,7 @@ struct ProducerPosition {
   auto operator<=>(const ProducerPosition&) const = default;
 };
 
-// The replicated state of a partition's producers, in about 90 bytes each. A window is stored as
+// The replicated state of a partition's producers, in about 110 bytes each. A window is stored as
 // varints, which are also its form in a packed snapshot and in the digest; see
 // docs/internals/formats.md.
 class ProducerRows {
@@ -39,11 +39,14 @@ class ProducerRows {
   // Returns what follows the producer's last batch.
   std::optional<ProducerPosition> find_next_position(std::int64_t producer_id) const;
 
-  // batches has 1 to kProducerWindowSize elements.
+  // batches has 1 to kProducerWindowSize elements. All or none of them have a CRC.
   void add_batches(std::int64_t producer_id, std::int16_t epoch,
                    std::span<const ProducerBatch> batches, LogTime log_time);
-  // Inserts or replaces a producer. Fails unless it has 1 to kProducerWindowSize batches.
+  // Inserts or replaces a producer. Fails unless it has 1 to kProducerWindowSize batches. It
+  // stores no CRC.
   Result<> store_producer(const ProducerState& state);
+  // It visits no row unless one has had a CRC since the last call.
+  void remove_crcs();
   // Removes the producers whose last_time is below min_time. on_expired receives some of their IDs,
   // including the highest of each ExpiredProducers block.
   void expire_producers(LogTime min_time, absl::FunctionRef<void(std::int64_t)> on_expired);
@@ -54,9 +57,9 @@ class ProducerRows {
   }
   void visit_producers(vsr::StateGeneration generation,
                        absl::FunctionRef<void(const ProducerState&)> visit) const;
-  void pack_producers(vsr::StateGeneration generation, BufferBuilder& output) const;
+  void pack_producers(vsr::StateGeneration generation, FormatVersion version, BufferBuilder& output) const;
   // Inserts or replaces the producers in the output of pack_producers.
-  Result<> unpack_producers(Bytes packed);
+  Result<> unpack_producers(Bytes packed, FormatVersion version);
 
  private:
   struct Row {
@@ -70,6 +73,8 @@ class ProducerRows {
     std::uint16_t window_position = 0;
     std::uint8_t window_size = 0;
     std::uint8_t batch_count = 0;
+    // The window ends with the CRCs of this many last batches.
+    std::uint8_t crc_count = 0;
   };
 
   struct Chunk {
@@ -98,7 +103,7 @@ class ProducerRows {
 
   using Table = vsr::ChunkedTable<Chunk>;
 
-  // Takes last_time, next_sequence, epoch and batch_count from values.
+  // Takes last_time, next_sequence, epoch and the counts from values.
   void write_row(Table::WritableRow target, const Row& values, Bytes window);
   void expire_rows(Chunk& chunk, LogTime min_time,
                    absl::FunctionRef<void(std::int64_t)> on_expired);
@@ -107,6 +112,7 @@ class ProducerRows {
   Table table_;
   std::size_t batch_count_ = 0;
   std::uint64_t checksum_sum_ = 0;
+  bool may_have_crcs_ = false;
 };
 
 }  // namespace vrlog::partition

@@ -2,6 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <optional>
+
 #include "partition/command.h"
 
 namespace vrlog::partition {
@@ -21,6 +23,8 @@ struct ProducerBatch {
   std::int32_t record_count = 0;
   Offset base_offset;
   std::int64_t append_time = 0;
+  // That of the stored batch, from Feature::kBatchCrcs. Only a packed window holds it.
+  std::optional<std::uint32_t> crc;
 
   static void visit_fields(auto& self, auto& field) {
     field("base_sequence", self.base_sequence);

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/probe.h"
+#include "format/features.h"
 
 namespace vrlog::partition {
 namespace {
@@ -53,6 +54,11 @@ void ProducerTable::load_rows(ProducerRows rows) {
   discard_proposals();
 }
 
+void ProducerTable::select_format(FormatVersion version) {
+  stores_crcs_ = has_feature(version, Feature::kBatchCrcs);
+  if (!stores_crcs_) rows_.remove_crcs();
+}
+
 void ProducerTable::apply_batches(Bytes batches, LogTime log_time) {
   // The batches that one read took from a connection are consecutive, and share one row update.
   std::array<ProducerBatch, kProducerWindowSize> run;
@@ -63,7 +69,8 @@ void ProducerTable::apply_batches(Bytes batches, LogTime log_time) {
     run[run_length++] = {.base_sequence = batch.get_base_sequence(),
                          .record_count = batch.get_record_count(),
                          .base_offset = batch.get_base_offset(),
-                         .append_time = get_append_time(batch)};
+                         .append_time = get_append_time(batch),
+.crc = stores_crcs_ ? std::optional(batch_field::Crc::load(batch.get_bytes().data())) : std::nullopt};
     const std::int64_t producer_id = batch.get_producer_id();
     if (run_length < run.size() && !batches.empty() &&
         BatchView(batches).get_producer_id() == producer_id &&
@@ -160,6 +167,14 @@ std::optional<ProducerBatch> ProducerTable::find_same_start(BatchView batch) con
 std::optional<ProducerBatch> ProducerTable::find_original(BatchView batch) const {
   const std::optional<ProducerBatch> stored = find_same_start(batch);
   return stored && stored->record_count == batch.get_record_count() ? stored : std::nullopt;
+}
+
+bool ProducerTable::may_have_stored(BatchView batch) const {
+  const auto found = pending_.find(batch.get_producer_id());
+  const std::optional<Position> expected = find_expected_position(
+      batch.get_producer_id(), found != pending_.end() ? found->second : Pending{});
+  const Position position = get_position(batch);
+  return expected && position.epoch == expected->epoch && !is_later_position(position, *expected);
 }
 
 bool ProducerTable::starts_at_last_batch(BatchView batch) const {

@@ -49,6 +49,8 @@ class ProducerTable {
   bool is_full() const { return get_batch_count() >= kMaxProducerBatchCount; }
   bool is_half_full() const { return get_batch_count() >= kMaxProducerBatchCount / 2; }
 
+  // Decides whether apply_batches stores CRCs, and removes them if version has none.
+  void select_format(FormatVersion version);
   // batches must be whole. Those that are not idempotent change nothing.
   void apply_batches(Bytes batches, LogTime log_time);
   // See ProducerRows::expire_producers.
@@ -68,6 +70,8 @@ class ProducerTable {
   std::optional<ProducerBatch> find_same_start(BatchView batch) const;
   // The same if the record counts are equal too.
   std::optional<ProducerBatch> find_original(BatchView batch) const;
+  // Whether a committed or proposed batch has the epoch of batch, and its first sequence or a later one.
+  bool may_have_stored(BatchView batch) const;
   // Whether find_same_start returns the producer's last committed batch.
   bool starts_at_last_batch(BatchView batch) const;
   // Returns the error of a deferred batch that has no original.
@@ -102,6 +106,7 @@ class ProducerTable {
                                                  const Pending& pending) const;
 
   ProducerRows rows_;
+  bool stores_crcs_ = false;
   // Has only the producers with a proposed or refused batch, or a gap.
   absl::flat_hash_map<std::int64_t, Pending> pending_;
 };

@@ -29,7 +29,7 @@ Result<> read_producers(format::Decoder& decoder, FormatVersion version, Produce
     Buffer packed;
     decoder.read_value(packed);
     TRY(decoder.finish());
-    return producers.unpack_producers(packed);
+    return producers.unpack_producers(packed, version);
   }
   std::uint32_t count = 0;
   decoder.read_value(count);
@@ -46,7 +46,7 @@ Result<> read_producers(format::Decoder& decoder, FormatVersion version, Produce
 std::size_t estimate_producers_size(const ProducerRows& producers, FormatVersion version) {
   constexpr std::size_t kTypicalPackedSize = 10;
   if (has_feature(version, Feature::kIncrementalState))
-    return (producers.get_producer_count() + producers.get_batch_count()) * kTypicalPackedSize;
+    return ((producers.get_producer_count() + producers.get_batch_count()) * kTypicalPackedSize) + (has_feature(version, Feature::kBatchCrcs) ? producers.get_batch_count() * sizeof(std::uint32_t) : 0);
   return (producers.get_producer_count() * format::get_encoded_size(ProducerState{}, version)) +
          (producers.get_batch_count() * format::get_encoded_size(ProducerBatch{}, version));
 }
@@ -61,7 +61,7 @@ Buffer encode_snapshot(const LogState& log, const ProducerRows& producers, Forma
   encoder.write_value(log);
   encoder.write_value(count);
   if (has_feature(version, Feature::kIncrementalState)) {
-    producers.pack_producers(parent, output);
+    producers.pack_producers(parent, version, output);
     // The length of Snapshot::packed_producers replaces count.
     boost::endian::store_little_u32(output.data() + header_size - sizeof(std::uint32_t),
                                     output.size() - header_size);

@@ -25,9 +25,12 @@ enum class Outcome : std::uint8_t {
 };
 BOOST_DESCRIBE_ENUM(Outcome, kCompleted, kNotExecuted, kUnknown)
 
-// The connection of an append that has no sequence number. See partition::OriginTable.
+// The connection of an append that has no sequence number. See partition::UnsequencedOrder.
 struct Origin {
   static constexpr FormatVersion kFirstVersion = get_first_version(Feature::kOrigins);
+
+  // The base offset of a refused batch. It precedes every batch, so its successors are refused too.
+  static constexpr Offset kRefusedOffset{-1};
 
   // Of the user and the client ID, so all connections of one producer have the same.
   std::uint64_t client_hash = 0;
@@ -38,7 +41,7 @@ struct Origin {
   // The connection was not opened earlier. The router converts it to the receiver's monotonic
   // clock, or removes it if it cannot.
   std::optional<std::int64_t> connect_time_ms;
-  // That of the connection's last such append that the group has stored.
+  // That of the connection's last such append that the group has answered.
   std::optional<Offset> previous_offset;
 
   static void visit_fields(auto& self, auto& field) {

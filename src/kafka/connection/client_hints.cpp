@@ -29,6 +29,8 @@ constexpr std::int32_t kMaxStartupCorrelationId = 15;
 constexpr std::array kNegotiationApiKeys{protocol::ApiVersionsRequest::kApi.key,
                                          protocol::SaslHandshakeRequest::kApi.key,
                                          protocol::SaslAuthenticateRequest::kApi.key};
+// The software names of clients that do not wrap librdkafka.
+constexpr std::array<std::string_view, 3> kIndependentLibraries{"kafka-python", "sarama", "kgo"};
 
 }  // namespace
 
@@ -65,6 +67,9 @@ std::optional<MonotonicTime> ClientHints::get_close_time() const {
 void ClientHints::record_software(std::string_view name, std::string_view version) {
   negotiation_floor_ = context_->backend.get_format_floor();
   session_->software = name.empty() ? Software::kUnnamed : Software::kOther;
+  library_ = std::ranges::count(kIndependentLibraries, name) > 0 ? Library::kIndependent : Library::kUnknown;
+  if (name.find("rdkafka") != std::string_view::npos || name.starts_with("confluent-kafka-"))
+    library_ = Library::kLibrdkafka;
   if (name != "apache-kafka-java") return;
   const bool is_legacy = version.starts_with("2.") || version.starts_with("3.") ||
                          !is_rebootstrap_enabled(context_->backend);

@@ -60,6 +60,17 @@ class ClientHints {
   bool has_software_name() const {
     return session_->software != Software::kUnknown && session_->software != Software::kUnnamed;
   }
+  bool is_librdkafka() const { return library_ == Library::kLibrdkafka; }
+  // After NOT_LEADER_OR_FOLLOWER, librdkafka sends a batch again even with retries=0, behind those
+  // that it has meanwhile sent to another node. A wrapper can give it any software name.
+  bool counts_every_retry() const {
+    return session_->software != Software::kOther || library_ == Library::kIndependent;
+  }
+  // Whether the connection has not shown that its client is a consumer or an idempotent producer.
+  // A change of the named leader can then cost the client a refused batch.
+  bool may_be_unsequenced_producer() const {
+    return role_ == Role::kOtherProducer || (role_ == Role::kUnknown && use_ != Use::kProducerId && use_ != Use::kOther);
+  }
   // Whether to close the connection in a takeover, because a revert has withdrawn a request version
   // that its client may use later.
   bool should_renegotiate() const;
@@ -104,6 +115,8 @@ class ClientHints {
   enum class Role : std::uint8_t { kUnknown, kConsumer, kIdempotentProducer, kOtherProducer };
   // The requests other than Produce, by the same rule.
   enum class Use : std::uint8_t { kNegotiation, kMetadata, kProducerId, kRebootstrap, kOther };
+  // Refines ClientSoftware::kOther, until a takeover.
+  enum class Library : std::uint8_t { kUnknown, kLibrdkafka, kIndependent };
   using Software = ClientSoftware;
 
   bool may_be_kafkajs(protocol::ApiVersion metadata_version) const {
@@ -135,6 +148,7 @@ class ClientHints {
   std::optional<std::int64_t> last_correlation_id_;
   Role role_ = Role::kUnknown;
   Use use_ = Use::kNegotiation;
+  Library library_ = Library::kUnknown;
   bool has_correlation_gap_ = false;
   // The last choose_single_leader has returned the result of choose_other_broker.
   bool has_named_other_broker_ = false;

@@ -88,16 +88,6 @@ void Connection::advance_arrival_version(std::uint32_t partition) {
     version = latest;
 }
 
-vsr::Origin Connection::make_origin(GroupId partition) const {
-  vsr::Origin origin{.client_hash = identity_->hash,
-                     .node = context_.options.node_id,
-                     .connection_nonce = session_.nonce,
-                     .connect_time_ms = session_.connect_time_ms};
-  const auto previous = session_.previous_offsets.find(partition);
-  if (previous != session_.previous_offsets.end()) origin.previous_offset = previous->second;
-  return origin;
-}
-
 bool Connection::is_authenticated() const {
   return !context_.options.requires_authentication ||
          session_.sasl.stage == SaslStage::kAuthenticated;
@@ -231,7 +221,8 @@ void Connection::resume_after_throttle() {
 }
 
 void Connection::write_bytes(Bytes bytes) {
-  input_delays_.record_produce_response(context_.get_coarse_time());
+  response_time_ = context_.get_coarse_time();
+  input_delays_.record_produce_response(response_time_);
   has_new_output_ = true;
   if (stream_) stream_->write_bytes(bytes);
 }
@@ -263,11 +254,12 @@ void Connection::close_after_responses(std::string_view reason) {
 
 bool Connection::poll_close_delay() {
   if (is_close_delayed_ && !close_timer_) {
+    const MonotonicTime now = context_.get_coarse_time();
     close_timer_ = context_.loop.create_timer([this] {
       is_close_delayed_ = false;
       update_state();
     });
-    close_timer_->start_timer(kCloseDelay);
+    close_timer_->start_timer(std::max(response_time_ + kCloseDelay, now) - now);
   }
   return !is_close_delayed_;
 }

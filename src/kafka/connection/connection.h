@@ -5,6 +5,7 @@
 #include "kafka/connection/client_throttle.h"
 #include "kafka/connection/input_delays.h"
 #include "kafka/connection/response_pipeline.h"
+#include "kafka/connection/unsequenced_appends.h"
 
 namespace vrlog::kafka {
 
@@ -76,7 +77,9 @@ class Connection final : public io::StreamHandler {
   vsr::Arrival make_arrival() {
     return input_delays_.make_arrival(accept_time_, context_.get_coarse_time());
   }
-  vsr::Origin make_origin(GroupId partition) const;
+  // That of the latest request.
+  const ClientIdentity& get_identity() const { return *identity_; }
+  UnsequencedAppends& get_unsequenced_appends() { return unsequenced_appends_; }
   // Records a Metadata response, and returns the time of the previous one.
   std::optional<MonotonicTime> exchange_metadata_time(MonotonicTime now) {
     return std::exchange(metadata_time_, now);
@@ -90,8 +93,8 @@ class Connection final : public io::StreamHandler {
   void finish_call(const Buffer& header, const std::vector<Buffer>& body);
   // Stores no more batches, and closes once the requests that have arrived are answered.
   void close_after_responses(std::string_view reason);
-  // Makes the next such close wait briefly, unless a second one follows. Requests are answered
-  // meanwhile, and their batches are refused. kafka-python discards the responses that it reads
+  // Makes the next such close wait briefly after the last response, unless a second one follows.
+  // Requests are answered meanwhile, and their batches are refused. kafka-python discards the responses that it reads
   // together with the end of the stream, and then repeats stored batches.
   void enable_close_delay() { is_close_delayed_ = is_close_delayed_ || !is_closing_; }
   bool is_closing() const { return is_closing_; }
@@ -148,6 +151,7 @@ class Connection final : public io::StreamHandler {
   ConnectionOwner& owner_;
   Session session_;
   ResponsePipeline pipeline_{context_, session_, *this};
+  UnsequencedAppends unsequenced_appends_{context_, session_, *this};
   std::unique_ptr<io::Stream> stream_;
   std::shared_ptr<Call> call_;
   // Null until the first Fetch.
@@ -174,6 +178,7 @@ class Connection final : public io::StreamHandler {
   MonotonicTime incomplete_since_;
   MonotonicTime progress_time_;
   MonotonicTime output_queued_since_;
+  MonotonicTime response_time_ = MonotonicTime::min();
   std::optional<MonotonicTime> metadata_time_;
   InputDelays input_delays_;
   ClientHints hints_;

@@ -24,6 +24,11 @@ class MigrationPolicy {
   // Increases with each change of the avoided nodes.
   std::uint64_t get_generation() const { return generation_; }
 
+  // Returns the leader that Metadata names to a client for which no other rule applies.
+  NodeId get_advertised_leader(const PartitionInfo& partition) const {
+    const std::optional<NodeId> node = partition.upgrading_leader;
+    return node && !avoided_nodes_.contains(*node) ? *node : partition.leader;
+  }
   // Returns partition.leader, or another replica if that node is avoided.
   NodeId choose_leader(const PartitionInfo& partition) const;
   // Every node chooses the same broker for client_id, for as long as that broker is usable.

@@ -15,7 +15,6 @@ using namespace protocol;
 constexpr std::size_t kMaxPendingAppendCount = 8192;
 constexpr std::size_t kMaxPendingBatchSize = std::size_t{16} << 20U;
 constexpr std::size_t kMaxRefusalCount = 16384;
-constexpr std::size_t kMaxPreviousOffsetCount = 16384;
 constexpr std::uint32_t kMaxDuplicateSearchCount = 32;
 // An idle connection keeps its queues only up to this capacity.
 constexpr std::size_t kIdleAppendCapacity = 16;
@@ -242,7 +241,7 @@ void ResponsePipeline::submit_batch(ApiVersion version, const TopicInfo& topic,
   vsr::Arrival arrival = connection_.make_arrival();
   // With acks=0 the client would not learn of a refusal, so a mere quota would lose its records.
   const bool has_response = context_.produce_request.acks != 0;
-  if (has_response && topic.checks_origins) request.origin = connection_.make_origin(batch.group);
+  if (has_response && topic.checks_origins) request.origin = connection_.get_unsequenced_appends().make_origin(batch.group);
   if (!has_response || topic.checks_origins) arrival.backlog = arrival.silence = {};
   context_.router.submit_unsequenced_request(batch.group, std::move(request), arrival, on_reply);
 }
@@ -272,20 +271,31 @@ void ResponsePipeline::handle_append_reply(std::uint64_t append_number, const vs
       return complete_append(append_number, kMessageTooLarge, {});
     if (is_out_of_order) return search_for_original(append_number);
   } else if (error == kNoError) {
-    // Without its entry, a partition judges the connection by its age.
-    if (session_.previous_offsets.size() > kMaxPreviousOffsetCount)
-      session_.previous_offsets.erase(session_.previous_offsets.begin());
-    session_.previous_offsets[batch.group] = result.base_offset;
+    connection_.get_unsequenced_appends().record_stored_batch(batch.group, result.base_offset);
   } else if (reply.outcome == vsr::Outcome::kCompleted) {
     context_.router.cancel_resubmissions(batch.group);
-    if (is_out_of_order && !connection_.get_hints().has_software_name())
-      connection_.enable_close_delay();
+    if (is_out_of_order) return refuse_overtaken_batch(append_number);
   }
   // After kNotLeaderOrFollower, librdkafka would send the batch again even with retries=0, behind
   // those that it has meanwhile sent to another node.
   const bool was_held = batch.producer_id < 0 && reply.outcome == vsr::Outcome::kNotExecuted &&
                         connection_.get_hints().has_software_name();
-  complete_append(append_number, is_out_of_order || was_held ? kRequestTimedOut : error, result);
+  complete_append(append_number, was_held ? kRequestTimedOut : error, result);
+}
+
+[[gnu::noinline]] void ResponsePipeline::refuse_overtaken_batch(std::uint64_t append_number) {
+  PendingAppend& append = appends_[append_number - first_append_number_];
+  const std::optional<KafkaError> error =
+      connection_.is_closing()
+          ? std::nullopt
+          : connection_.get_unsequenced_appends().redirect_client(append.batch.group);
+  append.is_redirected = error.has_value();
+  if (!error) {
+    // An error and then a close would cost sarama and kafka-go two of their few attempts.
+    output_ = std::max(output_, Output::kWithholding);
+    if (!connection_.get_hints().is_librdkafka()) connection_.enable_close_delay();
+  }
+  complete_append(append_number, error.value_or(kRequestTimedOut), {});
 }
 
 [[gnu::noinline]] void ResponsePipeline::search_for_original(std::uint64_t append_number) {
@@ -306,7 +316,11 @@ void ResponsePipeline::complete_append(std::uint64_t append_number, KafkaError e
                                        const partition::AppendReply& result) {
   PendingAppend& append = appends_[append_number - first_append_number_];
   const bool has_response = append.result_position != 0;
-  error = record_result(append.batch, error, has_response);
+  if (append.is_redirected) [[unlikely]] {
+    ++context_.statistics.refused_batch_count;
+  } else {
+    error = record_result(append.batch, error, has_response);
+  }
   if (has_response) {
     overwrite_result(responses_.data() + (append.result_position - base_position_), append.version,
                      error, result);
@@ -314,6 +328,7 @@ void ResponsePipeline::complete_append(std::uint64_t append_number, KafkaError e
 
   ServerStatistics& statistics = context_.statistics;
   if (error == kNoError) {
+    required_position_ = std::max(required_position_, append.response_position + 1);
     ++statistics.appended_batch_count;
     statistics.appended_record_count += append.batch.record_count;
     statistics.appended_byte_count += append.batch_size;
@@ -364,11 +379,24 @@ void ResponsePipeline::close_after_refusal(KafkaError error) {
 }
 
 void ResponsePipeline::write_chunk(const Buffer& chunk) {
-  if (!appends_.empty()) return responses_.append(chunk);
-  connection_.write_buffer(chunk);
+  if (output_ == Output::kMuted) return;
+  if (appends_.empty()) return connection_.write_buffer(chunk);
+  required_position_ = base_position_ + responses_.size() + 1;
+  responses_.append(chunk);
+}
+
+[[gnu::noinline]] bool ResponsePipeline::withhold_responses() {
+  if (output_ == Output::kWithholding && required_position_ > base_position_ + sent_size_)
+    return false;
+  // A pending batch can still be stored.
+  if (!appends_.empty() || get_unsent_size() == 0) return true;
+  output_ = Output::kMuted;
+  responses_.truncate(sent_size_);
+  return true;
 }
 
 void ResponsePipeline::send_complete_responses() {
+  if (output_ != Output::kOpen && withhold_responses()) [[unlikely]] return;
   const std::size_t complete_size =
       appends_.empty() ? responses_.size() : appends_.front().response_position - base_position_;
   if (complete_size > sent_size_) {

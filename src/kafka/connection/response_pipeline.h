@@ -59,6 +59,8 @@ class ResponsePipeline {
     protocol::ApiVersion version = 0;
     // See partition::is_duplicate_lookup.
     bool is_lookup = false;
+    // Its error needs no close. See UnsequencedAppends::redirect_client.
+    bool is_redirected = false;
     bool is_complete = false;
     std::unique_ptr<BulkScheduler::Ticket> ticket;
   };
@@ -84,6 +86,8 @@ class ResponsePipeline {
                     const BatchIdentity& batch, Buffer records, bool is_lookup);
   void encode_response(const protocol::RequestFrame& frame, std::size_t first_append_index);
   void handle_append_reply(std::uint64_t append_number, const vsr::Reply& reply);
+  // Handles the refusal of a batch without idempotence that may have been overtaken.
+  void refuse_overtaken_batch(std::uint64_t append_number);
   void search_for_original(std::uint64_t append_number);
   void complete_append(std::uint64_t append_number, protocol::KafkaError error,
                        const partition::AppendReply& result);
@@ -92,6 +96,8 @@ class ResponsePipeline {
                                      bool has_response);
   void close_after_refusal(protocol::KafkaError error);
   void send_complete_responses();
+  // Returns true if the unsent responses must not be sent now.
+  bool withhold_responses();
 
   ServerContext& context_;
   Session& session_;
@@ -110,6 +116,11 @@ class ResponsePipeline {
   // The position of the first byte of responses_.
   std::uint64_t base_position_ = 0;
   std::size_t sent_size_ = 0;
+  // Exceeds the start of the last response that has a stored batch or answers a Call.
+  std::uint64_t required_position_ = 0;
+  // kWithholding: the close is the answer to the last requests, if all their batches are refused.
+  // kMuted: a response was dropped, so no later one may be sent.
+  enum class Output : std::uint8_t { kOpen, kWithholding, kMuted } output_ = Output::kOpen;
   bool expects_responses_ = false;
 };
 

@@ -5,6 +5,7 @@
 #include "kafka/handlers/current_metadata.h"
 #include "kafka/handlers/handlers.h"
 #include "kafka/handlers/metadata_builder.h"
+#include "partition/initial_epoch.h"
 
 namespace vrlog::kafka {
 namespace {
@@ -17,6 +18,7 @@ constexpr Duration kMinNewConnectionPollingInterval = 900ms;
 constexpr Duration kMaxPollingInterval = 3500ms;
 // Some clients list all topics to find a new leader, possibly while the control group fails over.
 constexpr Duration kTopicListSyncTimeout = 100ms;
+constexpr Duration kFailoverPollInterval = 5ms;
 constexpr std::int8_t kBrokerEndpoint = 1;
 constexpr std::int8_t kControllerEndpoint = 2;
 
@@ -45,10 +47,13 @@ void send_metadata(const CallPointer& call, const MetadataRequest& request) {
     return BootstrapClient{false, connection.get_remote_address().host,
                            std::string(frame.client_id), frame.correlation_id};
   });
-  ClientState client{is_polling_interval(*call, interval), hint};
+  ClientState client{.is_polling = !connection.get_hints().may_be_unsequenced_producer() &&
+                                   is_polling_interval(*call, interval),
+                     .hint = hint,
+                     .stuck_partitions = connection.get_unsequenced_appends().take_stuck_partitions()};
   if (connection.get_hints().needs_single_leader(frame.version))
     client.single_leader = connection.get_hints().choose_single_leader(frame.client_id);
-  if (call->get_throttle_time_ms() > 0) {
+  if (call->get_throttle_time_ms() > 0 || !client.stuck_partitions.empty()) {
     MetadataBuilder builder(call, request, client);
     std::optional<MetadataResponse> response;
     while (!response) response = builder.run_step();
@@ -70,6 +75,26 @@ void send_metadata(const CallPointer& call, const MetadataRequest& request) {
   });
 }
 
+// A substitute for a leader that has just exited would make such a client move twice.
+void send_metadata_after_failover(const CallPointer& call, const MetadataRequest& request) {
+  if (!call->is_active()) return;
+  if (call->get_connection().get_hints().may_be_unsequenced_producer() &&
+      call->context.backend.is_failover_in_progress()) {
+    return call->start_timer(kFailoverPollInterval,
+                             [call, request] { send_metadata_after_failover(call, request); });
+  }
+  send_metadata(call, request);
+}
+
+std::int16_t choose_initial_epoch(const Backend& backend) {
+  TopicId newest_topic;
+  for (const TopicInfo* topic : backend.list_topics()) {
+    // Only a topic with a predecessor has one. Other clusters keep the epoch 0, which takes no space.
+    if (topic->min_record_epoch != LeaderEpoch{}) newest_topic = std::max(newest_topic, topic->id);
+  }
+  return partition::make_initial_epoch(newest_topic);
+}
+
 void send_producer_id(const CallPointer& call) {
   if (!call->context.has_write_grant(call->user_name)) {
     ++call->context.statistics.denied_access_count;
@@ -79,7 +104,7 @@ void send_producer_id(const CallPointer& call) {
   }
   call->context.backend.allocate_producer_id([call](const Result<std::int64_t>& producer_id) {
     call->send_response<InitProducerIdRequest>(
-        producer_id ? InitProducerIdResponse{.producer_id = *producer_id, .producer_epoch = 0}
+        producer_id ? InitProducerIdResponse{.producer_id = *producer_id, .producer_epoch = choose_initial_epoch(call->context.backend)}
                     : InitProducerIdResponse{.error = kCoordinatorLoadInProgress});
   });
 }
@@ -105,9 +130,7 @@ void handle_request(const CallPointer& call, const MetadataRequest& request) {
   }
   // A client can see a leader's exit before this node does, and does not ask again for a second.
   const auto check_peers = [call, request] {
-    call->context.backend.check_peers([call, request] {
-      if (call->is_active()) send_metadata(call, request);
-    });
+    call->context.backend.check_peers([call, request] { send_metadata_after_failover(call, request); });
   };
   if (lists_all_topics(*call, request)) {
     wait_for_current_metadata(call, kTopicListSyncTimeout, check_peers);

@@ -19,13 +19,11 @@ std::vector<std::int32_t> to_broker_ids(const std::vector<NodeId>& nodes) {
   return ids;
 }
 
-MetadataPartition describe_partition(const Call& call, GroupId group, ClientState client) {
+MetadataPartition describe_partition(const Call& call, GroupId group, const ClientState& client) {
   ServerContext& context = call.context;
   PartitionInfo partition = context.backend.describe_partition(group);
-  if (const std::optional<NodeId> node = partition.upgrading_leader;
-      node && !context.migration.get_avoided_nodes().contains(*node)) {
-    partition.leader = *node;
-  }
+  partition.leader = context.migration.get_advertised_leader(partition);
+  if (client.stuck_partitions.contains(group)) partition.leader = {};
   MetadataPartition entry{.index = static_cast<std::int32_t>(group.partition)};
   entry.replicas = to_broker_ids(partition.replicas);
   entry.in_sync_replicas = to_broker_ids(partition.in_sync_replicas);
@@ -65,7 +63,7 @@ bool lists_all_topics(const Call& call, const MetadataRequest& request) {
 MetadataBuilder::MetadataBuilder(CallPointer initial_call, const MetadataRequest& request,
                                  ClientState client)
     : call_(std::move(initial_call)),
-      client_(client),
+      client_(std::move(client)),
       initial_generation_(call_->context.backend.get_metadata_generation()) {
   const Call& call = *call_;
   response_.cluster_id = format_cluster_id(call.context.backend);

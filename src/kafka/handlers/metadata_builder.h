@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "kafka/connection/call.h"
 #include "kafka/connection/client_hints.h"
 #include "kafka/protocol/metadata.h"
@@ -12,6 +14,8 @@ struct ClientState {
   MetadataHint hint = MetadataHint::kUnchanged;
   // Unless it is NodeId{}, the node to name as the leader of every partition.
   NodeId single_leader;
+  // See UnsequencedAppends::take_stuck_partitions.
+  std::set<GroupId> stuck_partitions;
 };
 
 std::string format_cluster_id(const Backend& backend);

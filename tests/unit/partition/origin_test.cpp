@@ -53,7 +53,7 @@ TEST_F(Origins, SurviveEvictionAndFailover) {
   vsr::Origin moved = open_connection(1, 2);
   ASSERT_TRUE(try_append(primary, moved));
   std::vector<vsr::Origin> others;
-  while (others.size() < 2 * OriginTable::kMaxRowCount) {
+  while (others.size() < 2 * OriginTable::kMaxFormat7RowCount) {
     ASSERT_TRUE(try_append(primary, others.emplace_back(open_connection(others.size() + 2, 1))));
   }
   backup.copy_entries_from(primary);
@@ -67,13 +67,42 @@ TEST_F(Origins, SurviveEvictionAndFailover) {
 
 TEST_F(Origins, PrimaryDistinguishesMoreClientsThanTheReplicatedState) {
   std::vector<vsr::Origin> connections;
-  while (connections.size() < 2 * OriginTable::kMaxRowCount) {
+  while (connections.size() < 2 * OriginTable::kMaxFormat7RowCount) {
     for (const int node : {1, 2, 3})
       connections.push_back(open_connection(connections.size(), node));
   }
   for (int iteration = 0; iteration < 2; ++iteration) {
     for (vsr::Origin& connection : connections) ASSERT_TRUE(try_append(primary, connection));
   }
+}
+
+// Bug 463.
+TEST_F(Origins, SuccessorDistinguishesAsManyClientsAsThePrimary) {
+  const FormatVersion version = get_first_version(Feature::kManyOrigins);
+  primary.set_format(version.value);
+  vsr::Origin first = open_connection(0, 1);
+  ASSERT_TRUE(try_append(primary, first));
+  for (std::uint64_t hash = 1; hash <= 2 * OriginTable::kMaxFormat7RowCount; ++hash) {
+    vsr::Origin other = open_connection(hash, 2);
+    ASSERT_TRUE(try_append(primary, other));
+  }
+  backup.copy_entries_from(primary);
+  ASSERT_TRUE(backup.partition->load_snapshot(primary.save_snapshot(), version));
+  backup.start_view();
+  backup.set_format(version.value);
+  EXPECT_TRUE(try_append(backup, first));
+}
+
+TEST_F(Origins, RevertEvictsRowsAndForgetsNoBatch) {
+  const FormatVersion version = get_first_version(Feature::kManyOrigins);
+  OriginTable table;
+  table.select_format(version);
+  for (std::uint64_t hash = 0; hash < 2 * OriginTable::kMaxFormat7RowCount; ++hash)
+    table.record_batch({hash, NodeId(2)}, Offset(hash + 2), {});
+  const std::size_t size = format::get_encoded_size(table, version);
+  table.select_format(version - 1);
+  EXPECT_LE(format::get_encoded_size(table, version - 1), (size / 2) + 64);
+  EXPECT_TRUE(table.may_be_overtaken({.node = NodeId(1), .previous_offset = Offset{0}}, {}));
 }
 
 TEST_F(Origins, NewRowInheritsTheEvictedOne) {
@@ -83,7 +112,7 @@ TEST_F(Origins, NewRowInheritsTheEvictedOne) {
     table.record_batch({client_hash, NodeId(node)}, Offset(++end_offset), {});
   };
   record_batch(0, 2);
-  for (std::uint64_t hash = 1; hash <= OriginTable::kMaxRowCount; ++hash) record_batch(hash, 1);
+  for (std::uint64_t hash = 1; hash <= OriginTable::kMaxFormat7RowCount; ++hash) record_batch(hash, 1);
   record_batch(0, 1);
   vsr::Origin overtaken = open_connection(0, 1);
   overtaken.previous_offset = Offset{0};

@@ -128,9 +128,9 @@ TEST_F(ProducerModel, RejectsTruncatedSnapshots) {
       EXPECT_FALSE(decode_snapshots({snapshot.slice(0, size)}, version));
   }
   BufferBuilder packed;
-  rows.pack_producers({}, packed);
+  rows.pack_producers({}, kPackedVersion, packed);
   for (std::size_t size = 1; size < packed.size(); ++size)
-    EXPECT_FALSE(ProducerRows().unpack_producers(Bytes(packed).first(size)));
+    EXPECT_FALSE(ProducerRows().unpack_producers(Bytes(packed).first(size), kPackedVersion));
 }
 
 TEST(ProducerRows, RejectsWindowsOfInvalidSize) {
