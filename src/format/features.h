@@ -55,6 +55,9 @@ enum class Feature : std::uint8_t {
   kPendingInSync = 7,       // DigestState::kPendingInSync
   kPreviousLevel = 7,       // FormatState::previous_level
   kWalOverflow = 7,         // A WAL can continue in an overflow file.
+
+  kBatchCrcs = 8,    // A packed producer has the CRCs of its last batches.
+  kManyOrigins = 8,  // The replicated OriginTable has as many rows as a primary's copy.
 };
 
 constexpr FormatVersion get_first_version(Feature feature) {

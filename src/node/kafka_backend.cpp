@@ -349,16 +349,19 @@ bool KafkaBackend::is_failover_in_progress() {
     std::set<NodeId> nodes = view_.down_nodes;
     for (const auto& [node, time] : view_.reset_times) nodes.insert(node);
     std::erase_if(nodes, [this](NodeId node) { return !is_unavailable(node); });
-    std::erase_if(failover_deadlines_, [&](const auto& entry) { return !nodes.contains(entry.first); });
+    std::erase_if(failover_deadlines_,
+                  [&](const auto& entry) { return !nodes.contains(entry.first); });
     for (const NodeId node : nodes) {
-      MonotonicTime& end_time = failover_deadlines_.try_emplace(node, now + kMaxFailoverWait).first->second;
+      MonotonicTime& end_time =
+          failover_deadlines_.try_emplace(node, now + kMaxFailoverWait).first->second;
       const auto is_led = [node](const auto& entry) {
         return entry.second.leader == node && entry.first.topic >= kFirstUserTopic;
       };
       if (now < end_time && std::ranges::none_of(view_.leaders, is_led)) end_time = now;
     }
   }
-  return std::ranges::any_of(failover_deadlines_, [now](const auto& entry) { return now < entry.second; });
+  return std::ranges::any_of(failover_deadlines_,
+                             [now](const auto& entry) { return now < entry.second; });
 }
 
 bool KafkaBackend::is_offline(NodeId node) const {

@@ -113,8 +113,7 @@ void AppendHandler::handle_sealed_append(const Buffer& bytes, Responder responde
       duplicates_.take_mismatch(batch))
     return refuse_batch(batch, responder);
   const std::optional<ProducerBatch> original = producers.find_original(batch);
-  if (original && original->base_offset < context_.host.get_salvageable_end() &&
-      !context_.config.is_deleted)
+  if (original && original->base_offset < context_.salvageable_end && !context_.config.is_deleted)
     return duplicates_.check_batch(bytes, *original, std::move(responder));
   responder.on_reply({.outcome = vsr::Outcome::kUnknown});
 }
@@ -155,8 +154,8 @@ std::int64_t AppendHandler::get_predecessor_timeout_ms(BatchView batch) const {
           : log.last_expiry_time >= LogTime{kProducerLifetimeMs};
   const bool is_new_producer = was_issued_after(batch.get_producer_epoch(), context_.group.topic) &&
                                get_undelete_offset() == Offset{0};
-  const bool may_have_moved = !is_new_producer &&
-      context_.config.may_have_predecessor && context_.get_log_time() < kSuccessionEndTime;
+  const bool may_have_moved = !is_new_producer && context_.config.may_have_predecessor &&
+                              context_.get_log_time() < kSuccessionEndTime;
   return may_have_expired || may_have_moved ? kResumptionTimeoutMs : kSequenceGapTimeoutMs;
 }
 

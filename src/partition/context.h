@@ -22,6 +22,8 @@ struct Context {
   // While leading, the time of clock at which the log time would have been zero.
   MonotonicTime log_time_origin;
   LeadershipEvidence leadership;
+  // Every member had the records below it before any seal, so every salvage copies them.
+  Offset salvageable_end;
 
   bool is_disk_full() const { return host.is_disk_full() || segments.is_out_of_space(); }
   LeaderEpoch get_visible_epoch(LeaderEpoch epoch) const {

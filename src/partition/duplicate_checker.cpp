@@ -118,7 +118,8 @@ void DuplicateChecker::compare_records(const Result<Buffer>& stored) {
   const Check& check = checks_.front();
   if (!stored || stored->empty()) {
     const bool has_expired = check.original.base_offset < context_.state.log.start_offset;
-    return finish_check(has_expired ? compare_crcs(check.original, check.batch) : Comparison::kUnreadable);
+    return finish_check(has_expired ? compare_crcs(check.original, check.batch)
+                                    : Comparison::kUnreadable);
   }
   compare_batches(context_.loop, decompression_queue_, *stored, check.batch,
                   [this](Comparison comparison) { finish_check(comparison); });

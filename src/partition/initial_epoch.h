@@ -5,7 +5,8 @@
 #include "base/ids.h"
 
 // A producer ID does not show when it was issued, so the epoch that comes with it does: it names
-// the newest recreated topic at that time. It selects only a timeout (journal/bugs/bug-205-sequence-timer.md).
+// the newest recreated topic at that time. It selects only a timeout
+// (journal/bugs/bug-205-sequence-timer.md).
 namespace vrlog::partition {
 
 // A client raises its epoch by one after some errors.

@@ -98,6 +98,8 @@ void PartitionState::start_epoch(LeaderEpoch epoch) {
 }
 
 void PartitionState::select_layout(FormatVersion version) {
+  log.origins.select_format(version);
+  producers.select_format(version);
   storage::SegmentLayout layout = storage::kSegmentLayout1;
   if (has_feature(version, Feature::kCompactLayout)) layout = storage::kCompactLayout;
   if (has_feature(version, Feature::kBlockLayout)) layout = storage::kBlockLayout;

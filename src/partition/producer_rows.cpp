@@ -12,7 +12,8 @@ namespace {
 
 constexpr std::size_t kVarintsPerBatch = 4;
 constexpr std::size_t kCrcSize = sizeof(std::uint32_t);
-constexpr std::size_t kMaxWindowSize = kProducerWindowSize * ((kVarintsPerBatch * kMaxVarintSize) + kCrcSize);
+constexpr std::size_t kMaxWindowSize =
+    kProducerWindowSize * ((kVarintsPerBatch * kMaxVarintSize) + kCrcSize);
 static_assert(kMaxWindowSize <= UINT8_MAX);
 // The append_time of a batch that has its producer's timestamps.
 constexpr std::int64_t kNoAppendTime = -1;
@@ -171,12 +172,14 @@ void ProducerRows::write_row(Table::WritableRow target, const Row& values, Bytes
   const std::size_t old_count = target.row.epoch == epoch ? target.row.batch_count : 0;
   const std::size_t kept_count = std::min(old_count, kProducerWindowSize - batches.size());
   const bool has_crcs = batches.front().crc.has_value();
-  const std::size_t kept_crc_count = has_crcs ? std::min<std::size_t>(target.row.crc_count, kept_count) : 0;
-  const Row values{.last_time = log_time,
-                   .next_sequence = get_next_sequence(batches.back()),
-                   .epoch = epoch,
-                   .batch_count = static_cast<std::uint8_t>(kept_count + batches.size()),
-.crc_count = static_cast<std::uint8_t>(has_crcs ? kept_crc_count + batches.size() : 0)};
+  const std::size_t kept_crc_count =
+      has_crcs ? std::min<std::size_t>(target.row.crc_count, kept_count) : 0;
+  const Row values{
+      .last_time = log_time,
+      .next_sequence = get_next_sequence(batches.back()),
+      .epoch = epoch,
+      .batch_count = static_cast<std::uint8_t>(kept_count + batches.size()),
+      .crc_count = static_cast<std::uint8_t>(has_crcs ? kept_crc_count + batches.size() : 0)};
   WindowBytes window;
   VarintWriter writer{window.data()};
   const Bytes old_window = target.chunk.get_window(target.row);
@@ -256,7 +259,8 @@ void ProducerRows::visit_producers(vsr::StateGeneration generation,
                     [&](const Chunk& chunk, const Row& row) { visit(unpack_row(chunk, row)); });
 }
 
-void ProducerRows::pack_producers(vsr::StateGeneration generation, FormatVersion version, BufferBuilder& output) const {
+void ProducerRows::pack_producers(vsr::StateGeneration generation, FormatVersion version,
+                                  BufferBuilder& output) const {
   const bool has_crcs = has_feature(version, Feature::kBatchCrcs);
   std::int64_t previous_id = 0;
   table_.visit_rows(generation, [&](const Chunk& chunk, const Row& row) {
@@ -266,7 +270,8 @@ void ProducerRows::pack_producers(vsr::StateGeneration generation, FormatVersion
     writer.write_varint(static_cast<std::uint16_t>(row.epoch));
     writer.write_varint(row.batch_count);
     if (has_crcs) writer.write_varint(row.crc_count);
-    writer.write_bytes(chunk.get_window(row).first(row.window_size - (has_crcs ? 0 : row.crc_count * kCrcSize)));
+    writer.write_bytes(
+        chunk.get_window(row).first(row.window_size - (has_crcs ? 0 : row.crc_count * kCrcSize)));
     output.truncate(writer.position - output.data());
   });
 }
@@ -279,7 +284,8 @@ Result<> ProducerRows::unpack_producers(Bytes packed, FormatVersion version) {
     values.epoch = static_cast<std::int16_t>(reader.read_varint());
     const std::uint64_t batch_count = reader.read_varint();
     TRY(check_batch_count(values.key, batch_count));
-    const std::uint64_t crc_count = has_feature(version, Feature::kBatchCrcs) ? reader.read_varint() : 0;
+    const std::uint64_t crc_count =
+        has_feature(version, Feature::kBatchCrcs) ? reader.read_varint() : 0;
     const std::uint8_t* window_start = reader.rest.data();
     values.batch_count = batch_count;
     for (std::uint64_t index = 0; index < batch_count; ++index)

@@ -57,7 +57,8 @@ class ProducerRows {
   }
   void visit_producers(vsr::StateGeneration generation,
                        absl::FunctionRef<void(const ProducerState&)> visit) const;
-  void pack_producers(vsr::StateGeneration generation, FormatVersion version, BufferBuilder& output) const;
+  void pack_producers(vsr::StateGeneration generation, FormatVersion version,
+                      BufferBuilder& output) const;
   // Inserts or replaces the producers in the output of pack_producers.
   Result<> unpack_producers(Bytes packed, FormatVersion version);
 

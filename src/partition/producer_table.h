@@ -70,7 +70,8 @@ class ProducerTable {
   std::optional<ProducerBatch> find_same_start(BatchView batch) const;
   // The same if the record counts are equal too.
   std::optional<ProducerBatch> find_original(BatchView batch) const;
-  // Whether a committed or proposed batch has the epoch of batch, and its first sequence or a later one.
+  // Whether a committed or proposed batch has the epoch of batch, and its first sequence or a later
+  // one.
   bool may_have_stored(BatchView batch) const;
   // Whether find_same_start returns the producer's last committed batch.
   bool starts_at_last_batch(BatchView batch) const;

@@ -46,7 +46,10 @@ Result<> read_producers(format::Decoder& decoder, FormatVersion version, Produce
 std::size_t estimate_producers_size(const ProducerRows& producers, FormatVersion version) {
   constexpr std::size_t kTypicalPackedSize = 10;
   if (has_feature(version, Feature::kIncrementalState))
-    return ((producers.get_producer_count() + producers.get_batch_count()) * kTypicalPackedSize) + (has_feature(version, Feature::kBatchCrcs) ? producers.get_batch_count() * sizeof(std::uint32_t) : 0);
+    return ((producers.get_producer_count() + producers.get_batch_count()) * kTypicalPackedSize) +
+           (has_feature(version, Feature::kBatchCrcs)
+                ? producers.get_batch_count() * sizeof(std::uint32_t)
+                : 0);
   return (producers.get_producer_count() * format::get_encoded_size(ProducerState{}, version)) +
          (producers.get_batch_count() * format::get_encoded_size(ProducerBatch{}, version));
 }

@@ -44,7 +44,8 @@ class IdempotentProducer : public testing::Test {
   }
 
   void seal_partition() {
-    cluster.poll_admin(1, "partition.seal", {{"topic", "events"}, {"partition", 0}, {"force", true}});
+    cluster.poll_admin(1, "partition.seal",
+                       {{"topic", "events"}, {"partition", 0}, {"force", true}});
     cluster.run_for(1s);
   }
 

@@ -14,6 +14,13 @@ class MetadataFailover : public ClientFixture, public testing::WithParamInterfac
  protected:
   MetadataFailover() : ClientFixture(GetParam()) {}
 
+  // The rule for polling clients applies only to consumers and idempotent producers.
+  kafka::TestConnection& connect_consumer() {
+    consumer.emplace(world, client_loop, cluster.get_node(backup).options.kafka_advertised_address);
+    consumer->call_broker(protocol::ListOffsetsRequest{});
+    return *consumer;
+  }
+
   int query_leader_once() {
     auto connection = connect_to(backup);
     return query_leader(connection);
@@ -34,6 +41,8 @@ class MetadataFailover : public ClientFixture, public testing::WithParamInterfac
     world.run_for(3s);
     EXPECT_EQ(query_leader_once(), leader);
   }
+
+  std::optional<kafka::TestConnection> consumer;
 };
 
 TEST_P(MetadataFailover, RequestThatPrecedesTheResetWaitsForIt) {
@@ -48,7 +57,7 @@ TEST_P(MetadataFailover, RequestThatPrecedesTheResetWaitsForIt) {
 }
 
 TEST_P(MetadataFailover, PollingClientIsKeptFromARestartedLeaderForTenSeconds) {
-  auto connection = connect_to(backup);
+  auto& connection = connect_consumer();
   EXPECT_EQ(poll_leader(connection, 200ms), leader);
   restart_leader();
   EXPECT_EQ(poll_leader(connection, 200ms), backup);
@@ -59,7 +68,7 @@ TEST_P(MetadataFailover, PollingClientIsKeptFromARestartedLeaderForTenSeconds) {
 }
 
 TEST_P(MetadataFailover, ShortAndLongIntervalsAreNotPolling) {
-  auto connection = connect_to(backup);
+  auto& connection = connect_consumer();
   EXPECT_EQ(query_leader(connection), leader);
   restart_leader();
   EXPECT_EQ(poll_leader(connection, 20ms), leader);
@@ -69,12 +78,19 @@ TEST_P(MetadataFailover, ShortAndLongIntervalsAreNotPolling) {
 
 TEST_P(MetadataFailover, ClientThatStartsAfterARestartIsSentToTheLeaderUntilItPolls) {
   restart_leader();
-  auto connection = connect_to(backup);
+  auto& connection = connect_consumer();
   EXPECT_EQ(query_leader(connection), leader);
   EXPECT_EQ(poll_leader(connection, 200ms), leader);
   EXPECT_EQ(poll_leader(connection, 850ms), leader);
   EXPECT_EQ(poll_leader(connection, 900ms), backup);
   EXPECT_EQ(query_leader_once(), leader);
+}
+
+TEST_P(MetadataFailover, PollingClientThatMayLackIdempotenceIsToldOnlyTheLeader) {
+  auto connection = connect_to(backup);
+  restart_leader();
+  for (const Duration interval : {20ms, 200ms, 1000ms})
+    EXPECT_EQ(poll_leader(connection, interval), leader);
 }
 
 INSTANTIATE_TEST_SUITE_P(ShardCounts, MetadataFailover, testing::Values(1, 2));

@@ -20,8 +20,9 @@ class UnsequencedProducers : public testing::TestWithParam<int> {
   UnsequencedProducers() { cluster.create_topic("other", {{1, 2, 3}}); }
 
   TestConnection& connect_to(int node, const std::string& software_name = "") {
-    TestConnection& connection = connections.emplace_back(
-        cluster.world, cluster.get_client_loop(), cluster.get_node(node).options.kafka_advertised_address);
+    TestConnection& connection =
+        connections.emplace_back(cluster.world, cluster.get_client_loop(),
+                                 cluster.get_node(node).options.kafka_advertised_address);
     connection.client_id = "producer";
     if (!software_name.empty())
       connection.call_broker(protocol::ApiVersionsRequest{software_name, "2.0.2"});
@@ -163,7 +164,8 @@ TEST_P(UnsequencedProducers, MetadataNamesOnlyTheNextPrimaryAfterACrash) {
   std::set<int> leaders;
   for (int index = 0; index < 100; ++index) {
     leaders.insert(
-        kafka::get_first_partition(connection.call_broker(make_metadata_request("events-2"))).leader_id);
+        kafka::get_first_partition(connection.call_broker(make_metadata_request("events-2")))
+            .leader_id);
     cluster.run_for(5ms);
   }
   EXPECT_THAT(leaders, ElementsAre(cluster.describe_partition(3, "events-2").at("leader")));

@@ -67,7 +67,8 @@ std::optional<MonotonicTime> ClientHints::get_close_time() const {
 void ClientHints::record_software(std::string_view name, std::string_view version) {
   negotiation_floor_ = context_->backend.get_format_floor();
   session_->software = name.empty() ? Software::kUnnamed : Software::kOther;
-  library_ = std::ranges::count(kIndependentLibraries, name) > 0 ? Library::kIndependent : Library::kUnknown;
+  library_ = std::ranges::count(kIndependentLibraries, name) > 0 ? Library::kIndependent
+                                                                 : Library::kUnknown;
   if (name.find("rdkafka") != std::string_view::npos || name.starts_with("confluent-kafka-"))
     library_ = Library::kLibrdkafka;
   if (name != "apache-kafka-java") return;

@@ -69,7 +69,8 @@ class ClientHints {
   // Whether the connection has not shown that its client is a consumer or an idempotent producer.
   // A change of the named leader can then cost the client a refused batch.
   bool may_be_unsequenced_producer() const {
-    return role_ == Role::kOtherProducer || (role_ == Role::kUnknown && use_ != Use::kProducerId && use_ != Use::kOther);
+    return role_ == Role::kOtherProducer ||
+           (role_ == Role::kUnknown && use_ != Use::kProducerId && use_ != Use::kOther);
   }
   // Whether to close the connection in a takeover, because a revert has withdrawn a request version
   // that its client may use later.

@@ -94,8 +94,8 @@ class Connection final : public io::StreamHandler {
   // Stores no more batches, and closes once the requests that have arrived are answered.
   void close_after_responses(std::string_view reason);
   // Makes the next such close wait briefly after the last response, unless a second one follows.
-  // Requests are answered meanwhile, and their batches are refused. kafka-python discards the responses that it reads
-  // together with the end of the stream, and then repeats stored batches.
+  // Requests are answered meanwhile, and their batches are refused. kafka-python discards the
+  // responses that it reads together with the end of the stream, and then repeats stored batches.
   void enable_close_delay() { is_close_delayed_ = is_close_delayed_ || !is_closing_; }
   bool is_closing() const { return is_closing_; }
   // Pauses or resumes input, and ends the connection if it is due. It follows every change.

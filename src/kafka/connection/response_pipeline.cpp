@@ -241,7 +241,8 @@ void ResponsePipeline::submit_batch(ApiVersion version, const TopicInfo& topic,
   vsr::Arrival arrival = connection_.make_arrival();
   // With acks=0 the client would not learn of a refusal, so a mere quota would lose its records.
   const bool has_response = context_.produce_request.acks != 0;
-  if (has_response && topic.checks_origins) request.origin = connection_.get_unsequenced_appends().make_origin(batch.group);
+  if (has_response && topic.checks_origins)
+    request.origin = connection_.get_unsequenced_appends().make_origin(batch.group);
   if (!has_response || topic.checks_origins) arrival.backlog = arrival.silence = {};
   context_.router.submit_unsequenced_request(batch.group, std::move(request), arrival, on_reply);
 }
@@ -396,7 +397,8 @@ void ResponsePipeline::write_chunk(const Buffer& chunk) {
 }
 
 void ResponsePipeline::send_complete_responses() {
-  if (output_ != Output::kOpen && withhold_responses()) [[unlikely]] return;
+  if (output_ != Output::kOpen && withhold_responses()) [[unlikely]]
+    return;
   const std::size_t complete_size =
       appends_.empty() ? responses_.size() : appends_.front().response_position - base_position_;
   if (complete_size > sent_size_) {

@@ -47,10 +47,11 @@ void send_metadata(const CallPointer& call, const MetadataRequest& request) {
     return BootstrapClient{false, connection.get_remote_address().host,
                            std::string(frame.client_id), frame.correlation_id};
   });
-  ClientState client{.is_polling = !connection.get_hints().may_be_unsequenced_producer() &&
-                                   is_polling_interval(*call, interval),
-                     .hint = hint,
-                     .stuck_partitions = connection.get_unsequenced_appends().take_stuck_partitions()};
+  ClientState client{
+      .is_polling = !connection.get_hints().may_be_unsequenced_producer() &&
+                    is_polling_interval(*call, interval),
+      .hint = hint,
+      .stuck_partitions = connection.get_unsequenced_appends().take_stuck_partitions()};
   if (connection.get_hints().needs_single_leader(frame.version))
     client.single_leader = connection.get_hints().choose_single_leader(frame.client_id);
   if (call->get_throttle_time_ms() > 0 || !client.stuck_partitions.empty()) {
@@ -89,7 +90,8 @@ void send_metadata_after_failover(const CallPointer& call, const MetadataRequest
 std::int16_t choose_initial_epoch(const Backend& backend) {
   TopicId newest_topic;
   for (const TopicInfo* topic : backend.list_topics()) {
-    // Only a topic with a predecessor has one. Other clusters keep the epoch 0, which takes no space.
+    // Only a topic with a predecessor has one. Other clusters keep the epoch 0, which takes no
+    // space.
     if (topic->min_record_epoch != LeaderEpoch{}) newest_topic = std::max(newest_topic, topic->id);
   }
   return partition::make_initial_epoch(newest_topic);
@@ -104,8 +106,10 @@ void send_producer_id(const CallPointer& call) {
   }
   call->context.backend.allocate_producer_id([call](const Result<std::int64_t>& producer_id) {
     call->send_response<InitProducerIdRequest>(
-        producer_id ? InitProducerIdResponse{.producer_id = *producer_id, .producer_epoch = choose_initial_epoch(call->context.backend)}
-                    : InitProducerIdResponse{.error = kCoordinatorLoadInProgress});
+        producer_id
+            ? InitProducerIdResponse{.producer_id = *producer_id,
+                                     .producer_epoch = choose_initial_epoch(call->context.backend)}
+            : InitProducerIdResponse{.error = kCoordinatorLoadInProgress});
   });
 }
 
@@ -130,7 +134,8 @@ void handle_request(const CallPointer& call, const MetadataRequest& request) {
   }
   // A client can see a leader's exit before this node does, and does not ask again for a second.
   const auto check_peers = [call, request] {
-    call->context.backend.check_peers([call, request] { send_metadata_after_failover(call, request); });
+    call->context.backend.check_peers(
+        [call, request] { send_metadata_after_failover(call, request); });
   };
   if (lists_all_topics(*call, request)) {
     wait_for_current_metadata(call, kTopicListSyncTimeout, check_peers);

@@ -226,11 +226,11 @@ TEST_F(Append, UnsequencedBatchDoesNotOvertakeRefusedPredecessor) {
   EXPECT_EQ(primary.append_batch(make_batch()).base_offset, Offset{0});
 }
 
-TEST_F(Append, SealedPartitionRefusesEvenDuplicates) {
+TEST_F(Append, SealedPartitionAcknowledgesNoDuplicateThatASalvageMayLack) {
   primary.append_batch(make_sequenced_batch(0));
   primary.host.has_seal = true;
-  for (const Buffer& batch :
-       {make_batch(), make_sequenced_batch(0), make_sequenced_batch(1), make_sequenced_batch(2)}) {
+  EXPECT_EQ(primary.submit_batch(make_sequenced_batch(0)).get_outcome(), vsr::Outcome::kUnknown);
+  for (const Buffer& batch : {make_batch(), make_sequenced_batch(1), make_sequenced_batch(2)}) {
     EXPECT_EQ(primary.append_batch(batch).status, Status::kSealed);
   }
 }

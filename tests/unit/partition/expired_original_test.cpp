@@ -8,7 +8,8 @@ namespace {
 constexpr FormatVersion kVersion = get_first_version(Feature::kBatchCrcs);
 
 Buffer make_idempotent_batch(std::int32_t sequence, std::int64_t timestamp = 1000) {
-  return make_batch(1, {.producer_id = 7, .producer_epoch = 0, .base_sequence = sequence}, timestamp);
+  return make_batch(1, {.producer_id = 7, .producer_epoch = 0, .base_sequence = sequence},
+                    timestamp);
 }
 
 class ExpiredOriginals : public PartitionTest, public testing::WithParamInterface<TimestampType> {
@@ -56,7 +57,8 @@ TEST_P(ExpiredOriginals, RevertLeavesTheStateThatItsSnapshotHolds) {
 }
 
 INSTANTIATE_TEST_SUITE_P(TimestampTypes, ExpiredOriginals,
-                         testing::Values(TimestampType::kCreateTime, TimestampType::kLogAppendTime));
+                         testing::Values(TimestampType::kCreateTime,
+                                         TimestampType::kLogAppendTime));
 
 }  // namespace
 }  // namespace vrlog::partition

@@ -112,7 +112,8 @@ TEST_F(Origins, NewRowInheritsTheEvictedOne) {
     table.record_batch({client_hash, NodeId(node)}, Offset(++end_offset), {});
   };
   record_batch(0, 2);
-  for (std::uint64_t hash = 1; hash <= OriginTable::kMaxFormat7RowCount; ++hash) record_batch(hash, 1);
+  for (std::uint64_t hash = 1; hash <= OriginTable::kMaxFormat7RowCount; ++hash)
+    record_batch(hash, 1);
   record_batch(0, 1);
   vsr::Origin overtaken = open_connection(0, 1);
   overtaken.previous_offset = Offset{0};
