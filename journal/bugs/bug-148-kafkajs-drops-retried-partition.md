@@ -24,7 +24,7 @@
   replica decompress every batch.
 - **Cost of that fix:** Each duplicate reads one batch, and a partition checks one duplicate at a time. A duplicate whose original is
   unreadable gets a retriable error. Speed was not measured.
-- **What remains:** Other records that equal the stored ones cannot be told from a retry, and expired ones cannot be compared. KafkaJS stores
+- **What remains:** Other records that equal the stored ones cannot be told from a retry, and below format 8 expired ones cannot be compared. KafkaJS stores
   records twice when it retries them under other sequences (3 to 6 for each producer in that script).
 - **A regression of the third fix,** found by the `retries` tester: After a network outage, an abandoned attempt with another record count was
   stored last. It moved the expected sequence, and all three producers got sequence errors for good. If the last two batches of a producer have the
@@ -36,5 +36,8 @@
   search now makes the same comparison as the primary (`compare_batches`), and continues behind a batch that differs. Without an equal one, the
   answer is error 45. A connection keeps a reference to each idempotent batch until its result; speed was not measured. The test is
   `test_search_beyond_the_last_five_batches_compares_records`.
-- **Expired originals** stay open, and these designs were rejected by reasoning. An error or a second copy would also hit the true retries of every
-  other client. The batch's CRC in the producer's window would identify those, but enlarges every row of the replicated state and of its compact form.
+- **Fifth fix, for expired originals:** From format 8 a producer's window holds the CRC of each batch, 20 bytes in all. If the original has
+  expired, a batch is a duplicate only with that CRC, after the same log append time is stamped on it. A retry of KafkaJS has new timestamps, and
+  is then stored again. So is a retry whose topic has changed its codec meanwhile. The CRC of only the last batch would be smaller, but
+  KafkaJS with two calls in progress also reuses earlier sequences. An error or a second copy for every such batch would hit the true retries of
+  other clients. A revert rewrites the rows that have CRCs. The tests are `ExpiredOriginals.*`.

@@ -11,7 +11,7 @@
   `UNKNOWN_PRODUCER_ID` is fatal for KafkaJS and librdkafka.
 - **Not tried:** Never accepting from a producer whose ID was issued after the topic's creation, and has not expired. That needs a
   replicated record of the IDs issued by then, and leaves the timer for all older producers.
-- **Test:** `tests/process/producers/test_sequence_timer.py`, an expected failure.
+- **Test:** `IdempotentProducer.*` in `tests/scenarios`. The case of 30 s is an expected failure.
 - **Review of the untried idea:** An ID does not show when it was issued. Its block belongs to a process, which counts on its own, so a topic's
   creation would need the counter of every node, also of one that is cut off. A primary also forgets producers without a trace in a
   restore, after a revert below format 4, and beyond 1,024 expired blocks. Never accepting would stall those for good. The idea was
@@ -26,3 +26,8 @@
 
   A partition does not record whether its history includes an older format, so it cannot know that it has forgotten nobody. The attempt would
   turn an error after a rare delay into a permanent stall without any fault, and would not help any topic created after a cluster's first purge.
+- **Fix for the 250 ms:** The ID does not show when it was issued, but the epoch can. InitProducerId returns eight times the ID of the newest
+  recreated topic, modulo 2,048, and a partition gives a producer that is newer than its topic the whole 30 s. The factor leaves room for clients that
+  raise their epoch: with the plain ID, one such step would make an old producer look new, and stall it for 30 s. The epoch selects only a timeout, and
+  stays 0 in a cluster that has recreated no topic, and below format 7. Any other costs up to two bytes in each batch of a compact segment.
+- **What remains:** The 30 s, for the reason of the second attempt.

@@ -76,3 +76,8 @@ refused batches. Two producers that share a client ID look the same too.
 The check stays, because bug 204 is worse. Without it, a plain drain reordered acknowledged records of a producer that got no error and
 never retried, and no setting of that client prevents it. The inversions that remain follow an error, and the client makes them, as
 its documentation warns. One request in flight avoids them.
+
+## Release 1.6.0
+
+[The redesign](../design/order-without-idempotence.md) makes each refusal cheaper and ends those between producers of one client ID. The
+refusal of a move remains, and so does kafka-python's reversal of the batches that it retries, which Apache Kafka shows too.

@@ -6,6 +6,8 @@
   subtracts the connection's age from it, and gets a time before the old batch.
 - **Attempt:** Admitting a batch at the primary's node by its timestamp avoided the error there. It was undone, because it
   [reordered records](bug-252-retry-after-change-of-node.md#timestamps).
-- **Open.** A primary could record its log time before a planned handover, which was not tried. The check stays, because
-  one retriable error is less harmful than reordered records.
-- **Test:** `tests/process/producers/test_first_batch_for_idle_partition.py`, an expected failure.
+- **Fix:** Before a planned handover, a primary that has stored such batches commits its log time with an `ExpireCommand` that expires
+  nothing, if the committed one is more than 100 ms old. It needs no format. A crash still loses the time, and costs the connection one refusal.
+- **Rejected by reasoning:** Continuing the log time from when a backup applied the last entry. An upgraded node applies that entry at its boot.
+- **Test:** `tests/process/producers/test_first_batch_for_idle_partition.py`; `UnsequencedProducers.HandoversKeepTheAgeOfTheBatchesOfAnIdlePartition`.
+- **Cost:** One entry for each handover of such an idle partition. It was not measured.

@@ -39,12 +39,12 @@ class IdempotentProducer : public testing::Test {
   }
 
   void recreate_topic() {
-    cluster.poll_admin(1, "topic.delete", {{"name", "events"}});
+    cluster.call_admin(1, "topic.delete", {{"name", "events"}});
     cluster.create_topic("events", {{1, 2, 3}});
   }
 
   void seal_partition() {
-    cluster.poll_admin(1, "partition.seal",
+    cluster.call_admin(1, "partition.seal",
                        {{"topic", "events"}, {"partition", 0}, {"force", true}});
     cluster.run_for(1s);
   }

@@ -158,7 +158,7 @@ TEST_P(UnsequencedProducers, HandoversKeepTheAgeOfTheBatchesOfAnIdlePartition) {
 
 TEST_P(UnsequencedProducers, MetadataNamesOnlyTheNextPrimaryAfterACrash) {
   cluster.create_topic("events-2", {{2, 3, 1}});
-  TestConnection& connection = connect_to(3);
+  TestConnection& connection = connect_to(3, "librdkafka");
   ASSERT_EQ(append_value(connection, "value"), protocol::kNoError);
   cluster.kill_nodes({2});
   std::set<int> leaders;

@@ -76,10 +76,12 @@ void send_metadata(const CallPointer& call, const MetadataRequest& request) {
   });
 }
 
-// A substitute for a leader that has just exited would make such a client move twice.
+// A substitute for a leader that has just exited would make such a client move twice. kafka-python
+// 2.0, which sends no software name, would fail all records that accumulate during the wait.
 void send_metadata_after_failover(const CallPointer& call, const MetadataRequest& request) {
   if (!call->is_active()) return;
-  if (call->get_connection().get_hints().may_be_unsequenced_producer() &&
+  const ClientHints& hints = call->get_connection().get_hints();
+  if (hints.has_software_name() && hints.may_be_unsequenced_producer() &&
       call->context.backend.is_failover_in_progress()) {
     return call->start_timer(kFailoverPollInterval,
                              [call, request] { send_metadata_after_failover(call, request); });

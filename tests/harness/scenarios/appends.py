@@ -12,8 +12,11 @@ def append_values(cluster, node_id, values, client_id=None):
     """Retries until node_id acknowledges the batch, and returns its offset."""
     def try_append():
         with NodeClient(cluster, node_id, client_id=client_id) as client:
-            error, offset = client.append_batch(make_batch(values))
-        return error == 0 and [offset]
+            # A close is the refusal of a batch that may have been overtaken.
+            with contextlib.suppress(ConnectionError):
+                error, offset = client.append_batch(make_batch(values))
+                return error == 0 and [offset]
+        return None
 
     return wait_until(try_append, "an acknowledged append")[0]
 

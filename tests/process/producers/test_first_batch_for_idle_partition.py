@@ -9,7 +9,6 @@ from harness.commands import VRLOG, wait_until
 from harness.faults.node_client import make_batch
 from harness.scenarios.appends import append_values
 from harness.scenarios.primaries import wait_for_preferred_primary
-from harness.symptoms import check_symptom
 from harness.upgrade import upgrade_node
 
 pytestmark = pytest.mark.bug(523)
@@ -17,7 +16,6 @@ pytestmark = pytest.mark.bug(523)
 CLIENT_ID = "producer"
 
 
-@pytest.mark.known_bug(523, is_race=True)
 @pytest.mark.parametrize("is_forwarded", [False, True])
 def test_first_batch_after_roll_is_stored(start_fault_cluster, connect_client, is_forwarded):
     cluster = start_fault_cluster(partition_count=1, failure_timeout="1500ms")
@@ -31,5 +29,4 @@ def test_first_batch_after_roll_is_stored(start_fault_cluster, connect_client, i
     upgrade_node(cluster, primary_id, VRLOG)
     wait_until(lambda: cluster.has_primary([primary_id], "events"), "the return of the primary")
     error, _ = client.append_batch(make_batch([b"new"]))
-    with check_symptom():
-        assert error == 0
+    assert error == 0

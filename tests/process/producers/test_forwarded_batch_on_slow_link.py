@@ -13,7 +13,7 @@ pytestmark = pytest.mark.bug(459)
 
 
 @pytest.mark.parametrize("format_version", [
-    7, pytest.param(6, marks=pytest.mark.known_bug(459, is_race=True))])
+    7, pytest.param(6, marks=pytest.mark.known_bug(459))])
 def test_forwarded_batch_commits_at_10_mbit(tmp_path, format_version):
     def try_append():
         with NodeClient(cluster, backup_id) as client:

@@ -5,7 +5,6 @@ import pytest
 from harness.clients.kafka_clients import Driver, build_driver
 from harness.faults.node_client import make_batch
 from harness.scenarios.appends import delete_records
-from harness.symptoms import check_symptom
 
 pytestmark = pytest.mark.bug(148)
 
@@ -100,7 +99,6 @@ def test_retry_stores_all_records(start_fault_cluster, driver_build_directory, r
     assert not acknowledged - set(cluster.consume_lines("events"))
 
 
-@pytest.mark.known_bug(148, is_race=True)
 def test_other_records_with_the_sequence_of_deleted_ones_are_stored(
         start_fault_cluster, connect_client):
     cluster = start_fault_cluster(1, 1, 1, record_deletion_delay="0s")
@@ -108,6 +106,4 @@ def test_other_records_with_the_sequence_of_deleted_ones_are_stored(
     producer_id = client.allocate_producer_id()
     assert client.append_batch(make_batch([b"a"], producer_id, 0)) == (0, 0)
     delete_records(client, 1)
-    result = client.append_batch(make_batch([b"b"], producer_id, 0))
-    with check_symptom():
-        assert result != (0, 0)
+    assert client.append_batch(make_batch([b"b"], producer_id, 0)) == (0, 1)

@@ -9,7 +9,6 @@ from harness.commands import VRLOG, wait_until
 from harness.faults.node_client import make_batch
 from harness.scenarios.appends import append_values
 from harness.scenarios.primaries import wait_for_preferred_primary
-from harness.symptoms import check_symptom
 from harness.upgrade import upgrade_node
 from kafka import KafkaProducer
 
@@ -18,7 +17,7 @@ pytestmark = pytest.mark.bug(463)
 PARTITION_COUNT = 3
 PRODUCER_COUNT = 100
 SEND_COUNT = 3
-# OriginTable::kMaxRowCount.
+# OriginTable::kMaxFormat7RowCount.
 REPLICATED_ROW_COUNT = 1024
 # For each input line, every producer sends one record to every partition.
 PRODUCER_PROGRAM = """
@@ -63,7 +62,6 @@ def test_healthy_cluster_refuses_no_batch(start_fault_cluster, driver_build_dire
     assert len(cluster.consume_lines("events")) == expected_count
 
 
-@pytest.mark.known_bug(463, is_race=True)
 @pytest.mark.parametrize("is_forwarded", [False, True])
 def test_roll_refuses_no_batch(start_fault_cluster, connect_client, is_forwarded):
     cluster = start_fault_cluster(partition_count=1, failure_timeout="1500ms")
@@ -76,5 +74,4 @@ def test_roll_refuses_no_batch(start_fault_cluster, connect_client, is_forwarded
     upgrade_node(cluster, primary_id, VRLOG)
     wait_until(lambda: cluster.has_primary([primary_id], "events"), "the return of the primary")
     error, _ = client.append_batch(make_batch([b"second"]))
-    with check_symptom():
-        assert error == 0
+    assert error == 0

@@ -43,7 +43,7 @@ def test_metadata_names_the_same_leaders_through_a_roll(start_fault_cluster, con
 
 
 @pytest.mark.parametrize("format_version", [
-    pytest.param(6, marks=pytest.mark.known_bug(517, is_race=True)), 7])
+    pytest.param(6, marks=pytest.mark.known_bug(517)), 7])
 def test_former_primary_forwards_batch_of_idle_producer(
         start_fault_cluster, connect_client, format_version):
     def append_at_primary():

@@ -20,7 +20,7 @@ REQUEST_TIMED_OUT = 7
 
 
 @pytest.mark.parametrize("format_version", [
-    pytest.param(6, marks=pytest.mark.known_bug(204, is_race=True)), 7])
+    pytest.param(6, marks=pytest.mark.known_bug(204)), 7])
 @pytest.mark.parametrize("is_connection_new", [False, True])
 def test_briefly_delayed_batch_is_not_overtaken(start_fault_cluster, connect_client,
                                                 format_version, is_connection_new):

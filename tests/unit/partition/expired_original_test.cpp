@@ -25,6 +25,7 @@ class ExpiredOriginals : public PartitionTest, public testing::WithParamInterfac
     EXPECT_TRUE(primary.write_checkpoint());
     primary.restart_replica();
     primary.start_view();
+    primary.set_format(kVersion.value);
   }
 };
 
