@@ -44,8 +44,7 @@ tl::expected<GroupId, KafkaError> locate_group(const Call& call, Right right,
   if (group_id.size() > kMaxGroupIdSize) return tl::unexpected(kInvalidGroupId);
   const std::uint32_t partition_count = call.context.backend.get_coordinator_partition_count();
   if (partition_count == 0) return tl::unexpected(kCoordinatorNotAvailable);
-  const std::uint32_t partition = compute_checksum(to_bytes(group_id)).value % partition_count;
-  return GroupId{kConsumerGroupTopic, partition};
+  return get_coordinator_partition(group_id, partition_count);
 }
 
 // Passes the coordinator's response to on_response, or one that has only an error.
@@ -317,16 +316,8 @@ NodeId choose_listing_node(ServerContext& context, GroupId partition) {
             context.backend.was_peer_silent(replica));
   });
   if (node == info.replicas.end()) return {};
-  const auto lists_led_groups = [&](NodeId replica) {
-    const std::optional<BrokerInfo> broker = context.backend.find_broker(replica);
-    return broker && broker->lists_led_groups;
-  };
-  const NodeId listing_node =
-      lists_led_groups(*node) || lists_led_groups(info.leader) ? info.leader : *node;
   // This node's Metadata omits a silent replica, but the nodes that hear it leave its groups to it.
-  return context.backend.was_peer_silent(*node) || context.backend.was_peer_silent(listing_node)
-             ? NodeId{}
-             : listing_node;
+  return context.backend.was_peer_silent(*node) ? NodeId{} : *node;
 }
 
 }  // namespace

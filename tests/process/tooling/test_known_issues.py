@@ -1,4 +1,4 @@
-"""docs/known-issues.md agrees with the known_bug markers."""
+"""The known issues and the numbered limits agree with the expected failures."""
 
 import re
 
@@ -8,12 +8,19 @@ from harness.scenarios.source_search import find_in_tests
 
 def read_rows():
     """Returns the number and the column "Test" of each row."""
+    text = "".join((SOURCE_DIRECTORY / "docs" / name).read_text()
+                   for name in ("known-issues.md", "guarantees.md"))
+    return re.findall(r"^\| (\d+) \|.*\| (.*) \|$", text, re.M)
+
+
+def read_bugs_of_older_formats():
+    """Returns the numbers of the line with the bugs that a finalize ends."""
     section = (SOURCE_DIRECTORY / "docs/known-issues.md").read_text()
-    return re.findall(r"^\| (\d+) \|.*\| (.*) \|$", section, re.M)
+    return re.search(r"ends these bugs.*: (.*)\.$", section, re.M)[1].split(", ")
 
 
-def test_each_bug_has_one_row():
-    numbers = [number for number, _ in read_rows()]
+def test_each_bug_is_listed_once():
+    numbers = [number for number, _ in read_rows()] + read_bugs_of_older_formats()
     assert sorted(numbers) == sorted(set(numbers))
 
 
@@ -21,4 +28,5 @@ def test_rows_state_which_bugs_have_a_marked_test():
     marked_numbers = [*find_in_tests("test_*.py", r"mark\.known_bug\((\d{3,})"),
                       *find_in_tests("*_test.cpp", r"expect_known_bug\(\s*(\d{3,})")]
     rows = dict(read_rows())
-    assert rows == dict.fromkeys(rows, "no") | dict.fromkeys(marked_numbers, "yes")
+    assert rows == dict.fromkeys(rows, "no") | dict.fromkeys(
+        set(marked_numbers) - set(read_bugs_of_older_formats()), "yes")
