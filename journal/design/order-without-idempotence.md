@@ -53,8 +53,9 @@ reach that node, so this can take several refreshes. Any other producer that ign
 
 ## Metadata
 
-For a connection that may belong to a producer without idempotence, Metadata waits up to 250 ms for the successor of a leader that has exited,
-and the rule for polling clients does not apply. Consumers and idempotent producers keep both the
+For a connection that may belong to a producer without idempotence, the rule for polling clients does not apply. If it has a software name, Metadata
+also waits up to 250 ms for the successor of a leader that has exited. I first made every such client wait. In one SIGKILL a lone kafka-python 2.0.2
+producer then failed 11 records instead of 5, probably because they accumulated in the one batch that is refused. Consumers and idempotent producers keep both the
 [substitute and that rule](metadata-after-leader-exit.md), because a move costs them no error and they set the stall after a crash. They can therefore
 still be told two nodes in turn, and any client can while a change propagates.
 

@@ -121,7 +121,7 @@ std::vector<Setting> bind_replication_settings(NodeConfig& config) {
       {"offset_block_size", bind_integer(options.replica.offset_block_size, 1, INT32_MAX),
        "The number of offsets that one write of the durable record reserves."},
       {"request_hold_timeout", bind_duration(options.request_hold_timeout, 10ms),
-       "How long a request waits for its partition to have a primary."},
+       "How long a request waits for its partition to have a primary that answers."},
       {"primary_return_delay", bind_duration(options.primary_return_delay, 0ms),
        "How long a preferred primary must be caught up before it leads again."},
       {"disk_failure_timeout", bind_duration(options.disk_failure_timeout, 2s),

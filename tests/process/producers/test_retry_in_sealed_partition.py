@@ -4,14 +4,12 @@ import pytest
 
 from harness.commands import wait_until
 from harness.faults.node_client import make_batch
-from harness.symptoms import check_symptom
 
 pytestmark = pytest.mark.bug(259)
 
 POLICY_VIOLATION = 44
 
 
-@pytest.mark.known_bug(259)
 def test_retry_gets_original_offset(start_fault_cluster, connect_client):
     cluster = start_fault_cluster(1, 1, 1)
     client = connect_client(cluster, 1)
@@ -21,6 +19,4 @@ def test_retry_gets_original_offset(start_fault_cluster, connect_client):
     cluster.run_admin("partition", "seal", "events", 0, "--force")
     wait_until(lambda: connect_client(cluster, 1).append_batch(make_batch([b"new"]))[0]
                == POLICY_VIOLATION, "the seal")
-    result = connect_client(cluster, 1).append_batch(batch)
-    with check_symptom():
-        assert result == (0, 0)
+    assert connect_client(cluster, 1).append_batch(batch) == (0, 0)
