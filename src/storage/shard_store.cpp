@@ -39,7 +39,8 @@ ShardStore::ShardStore(io::EventLoop& loop, const std::shared_ptr<ShardImage>& i
           }),
       commit_hints_(loop, image->path, image->commit_hints),
       max_entry_size_(context_.wal.get_max_entry_size()),
-      shard_count_(image->shard_count) {
+      shard_count_(image->shard_count),
+      directory_id_(image->directory_id) {
   context_.record_version(checkpoints_.get_log().get_newest_version());
   reclaimer_.set_unreadable_position(image->scan.first_unreadable_position);
   overflow_.open_files(image->overflow_files);
@@ -327,6 +328,14 @@ void ShardStore::purge_checkpoint_log(FormatVersion level, Function<void(Result<
       });
 }
 
+std::vector<GroupId> ShardStore::list_states_below(FormatVersion version) {
+  std::vector<GroupId> groups;
+  for (const auto& [group, slot] : catalog_.get_slots()) {
+    if (slot.live && slot.live->durable.format_version < version) groups.push_back(group);
+  }
+  return groups;
+}
+
 Result<> ShardStore::check_format_versions(FormatVersion level) {
   for (const auto& [group, slot] : catalog_.get_slots()) {
     if (!slot.changes.empty()) {
@@ -368,9 +377,9 @@ void ShardStore::handle_wal_progress() {
   if (context_.wal.is_full() || context_.options.should_always_overflow) overflow_.request_space();
   notify_backlog_cleared();
   continue_closing();
-  if (std::exchange(notified_sequence_, sequence) < sequence) {
-    context_.listener.handle_entries_durable(sequence);
-  }
+  if (std::exchange(notified_sequence_, sequence) == sequence) return;
+  if (context_.wal.is_unlinked()) handle_lost_wal();
+  if (!is_wal_lost_) context_.listener.handle_entries_durable(sequence);
 }
 
 void ShardStore::close_store(Task on_closed) {

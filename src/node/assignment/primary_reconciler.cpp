@@ -356,6 +356,7 @@ void PrimaryReconciler::reconcile_primary(const control::NodeInfo* preferred,
     reserved_handover_time_ = context_.handovers.reserve_time(now, spacing, kBatchSize * spacing);
   }
   if (!wait_until(*reserved_handover_time_, now)) return;
+  if (replica_.is_leading()) replica_.get_machine().prepare_handover();
   replica_.send_event([&](vsr::Replica& protocol, MonotonicTime time) {
     protocol.start_handover(preferred->id, time);
   });

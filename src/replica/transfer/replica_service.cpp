@@ -155,6 +155,7 @@ void serve_call(HostedReplica& replica, const CallArguments& arguments, CallCall
   } else if (!needs_records && replica.is_installing()) {
     on_done(CallFailure{"the replica is installing a snapshot"});
   } else {
+    on_done = replica.get_served_calls().add_call(std::move(on_done));
     std::visit([&](const auto& call) { answer_call(replica, call, std::move(on_done)); },
                arguments);
   }
