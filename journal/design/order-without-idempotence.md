@@ -28,7 +28,7 @@ Every change of this release either adds refusals or changes only how one is rep
 
 | Change | Why the argument still holds |
 |---|---|
-| A misdirected connection, whose node would name another leader, counts as 1 s older | An earlier reference point only refuses more. |
+| A misdirected connection, whose node would name another leader, counts as at least 1 s old | An earlier reference point only refuses more. |
 | Such a connection stays open after a refusal | Its reference point becomes offset -1, which precedes every batch, also for the next primary and after a takeover. |
 | It gets `NOT_LEADER_OR_FOLLOWER` | Only if its client counts that retry. librdkafka does not, and would reorder with `retries=0`, so it and every unknown software name get a close. |
 | A close replaces a response that has only refusals | The client learns less. No later response is sent, and a response with a stored batch is never dropped. |
@@ -74,7 +74,3 @@ This goal was not reached, because it contradicts the first. All of these were r
 | Keep naming the old node while it runs | Most batches would be forwarded for good, and a rebalance would move no load. |
 
 Retries hide the close from librdkafka and sarama. kafka-python 2.0 has none by default, and fails the requests in flight.
-
-## Measurements
-
-MEASUREMENTS

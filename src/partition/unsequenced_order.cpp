@@ -6,8 +6,15 @@ namespace {
 constexpr std::size_t kMaxRefusedConnectionCount = 4096;
 // A handover may lose this much log time, so that a busy partition needs no further entry.
 constexpr std::int64_t kMaxLostLogTimeMs = 100;
+// The entry can make an attempt at a handover fail, so the next attempts must not propose another.
+constexpr std::int64_t kMinCommitIntervalMs = 10'000;
 
 }  // namespace
+
+void UnsequencedOrder::start_leading() {
+  origins_ = context_.state.log.origins.copy_for_primary();
+  next_commit_time_ = {};
+}
 
 LogTime UnsequencedOrder::estimate_connect_time(const vsr::Origin& origin) const {
   if (origin.previous_offset || !origin.connect_time_ms) return {};
@@ -44,10 +51,10 @@ void UnsequencedOrder::prepare_handover() {
   const LogState& log = context_.state.log;
   const LogTime now = context_.get_log_time();
   vsr::StateMachineHost& host = context_.host;
-  if (log.origins.is_empty() || now - std::max(log.log_time, handover_time_) <= kMaxLostLogTimeMs ||
-      !host.can_propose())
+  if (log.origins.is_empty() || now - log.log_time <= kMaxLostLogTimeMs ||
+      now < next_commit_time_ || !host.can_propose())
     return;
-  handover_time_ = now;
+  next_commit_time_ = now + kMinCommitIntervalMs;
   const Command command = ExpireCommand{.log_time = now, .start_offset = log.start_offset};
   host.propose_command(format::encode_value(command, host.get_format_version()), 0,
                        [](vsr::Outcome) {});

@@ -20,7 +20,7 @@ class UnsequencedOrder {
  public:
   explicit UnsequencedOrder(Context& context) : context_(context) {}
 
-  void start_leading() { origins_ = context_.state.log.origins.copy_for_primary(); }
+  void start_leading();
   // Returns false if a later batch of the same producer may be stored below next_offset.
   bool admit_batch(const vsr::Origin& origin, Offset next_offset);
   // An admitted batch was added to the open entry, which has log_time and now ends at end_offset.
@@ -41,7 +41,7 @@ class UnsequencedOrder {
   // The nonces of the last refused connections. Their batches in flight must not be stored ahead
   // of the retry. The first set replaces the second when it is full.
   std::array<absl::flat_hash_set<std::uint64_t>, 2> refused_connections_;
-  LogTime handover_time_;
+  LogTime next_commit_time_;
 };
 
 }  // namespace vrlog::partition

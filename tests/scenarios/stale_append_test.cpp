@@ -39,9 +39,12 @@ class StaleAppend : public ClientFixture {
 
   // Sends a record to node during a fault, and then another one through a different node.
   void expect_refusal(int node, Duration duration, absl::FunctionRef<void(bool)> set_fault) {
+    // The connection must be newer than every batch of its client ID through another node.
+    world.run_for(1100ms);
     kafka::TestConnection connection = connect_to(node);
     const std::int64_t offset =
         kafka::get_first_partition(connection.call_broker(make_request())).base_offset;
+    ASSERT_GE(offset, 0);
     set_fault(true);
     connection.send_request(make_request());
     world.run_for(duration);
@@ -49,7 +52,9 @@ class StaleAppend : public ClientFixture {
     ASSERT_GT(later_offset, offset);
     set_fault(false);
     if (later_offset == offset + 1) {
-      EXPECT_NE(receive_error(connection), protocol::kNoError);
+      ASSERT_TRUE(
+          world.run_until([&] { return connection.is_closed || !connection.frames.empty(); }));
+      EXPECT_TRUE(connection.frames.empty() || receive_error(connection) != protocol::kNoError);
     }
     world.run_for(5s);
     EXPECT_EQ(append_through(node), later_offset + 1);

@@ -7,7 +7,7 @@ namespace vrlog::kafka {
 namespace {
 
 constexpr std::size_t kMaxPreviousOffsetCount = 16384;
-// A misdirected connection counts as this much older. It therefore stores nothing, and causes no
+// A misdirected connection counts as at least this old. It therefore stores nothing, and causes no
 // refusal of another connection, while its client ID keeps appending through another node.
 constexpr Duration kPrecedencePeriod = 1s;
 // A client that still uses the connection after this time may have its leader from another node.
@@ -23,9 +23,12 @@ vsr::Origin UnsequencedAppends::make_origin(GroupId partition) {
   const auto previous = session_.previous_offsets.find(partition);
   if (previous != session_.previous_offsets.end()) {
     origin.previous_offset = previous->second;
-  } else if (origin.connect_time_ms && is_misdirected(partition)) {
-    *origin.connect_time_ms -= kPrecedencePeriod / 1ms;
+    return origin;
   }
+  const std::int64_t latest_time_ms =
+      (context_.get_coarse_time() - kPrecedencePeriod).time_since_epoch() / 1ms;
+  if (origin.connect_time_ms > latest_time_ms && is_misdirected(partition))
+    origin.connect_time_ms = latest_time_ms;
   return origin;
 }
 
