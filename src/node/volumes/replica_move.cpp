@@ -136,6 +136,7 @@ bool ReplicaMove::prepare_source(replica::HostedReplica& replica) {
     if (!peer.is_voting || !peer.is_caught_up ||
         peer.identity == protocol.get_durable_state().identity)
       continue;
+    if (replica.is_leading()) replica.get_machine().prepare_handover();
     replica.send_event([&](vsr::Replica& primary, MonotonicTime now) {
       primary.start_handover(peer.identity.node, now);
     });

@@ -501,6 +501,8 @@ void HostedReplica::apply_entries() {
     }
     proposals_.resolve_proposals(entry->prepared_in, entry->get_id());
   }
+  if (is_leading() && !is_sealed() && replica_.get_replicated_op() >= replica_.get_applied_id().op)
+    machine_->handle_full_replication();
   replica_.trim_cache(cache_pin_deadline_ ? kPinnedCacheFactor * context_.options.entry_cache_size
                                           : context_.entry_cache_share);
 }
