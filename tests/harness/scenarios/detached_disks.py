@@ -3,7 +3,6 @@
 import contextlib
 
 
-
 def is_registered(cluster, node_id):
     # A node that learns of its disk's rollback restarts within its process.
     with contextlib.suppress(ConnectionError):
