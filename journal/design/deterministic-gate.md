@@ -30,6 +30,7 @@ Digests do not count, so an idle node can still append one entry to its WAL.
   change of the server but not one of the client.
 - 455 did not show at first. The links healed 5 s before the restart, and view changes truncated the uncommitted entries.
 - 115 did not show at first. A handover had stored a commit point behind the fork, so the replica stopped there and kept its records.
+- 458 stopped showing when a change of primary began to count as `degraded`, and its test failed at once. It now expects the remaining symptom, `unknown`.
 - 419 needs a blocking boot, and stays a process test. A preloaded library blocks every sync but the probe's, which replaces a delay of 2 s.
 
 ## The fork test

@@ -71,22 +71,26 @@ INSTANTIATE_TEST_SUITE_P(
         testing::Bool()),
     get_test_name);
 
+// The order of the connections' resets decides whether the primary keeps its view, so this checks
+// schedules until it has in one.
 TEST(LearnerOfLostMember, AcceptsConfirmationBesidePrimaryWithoutMajority) {
-  FaultCluster cluster({.node_count = 7, .members = {5, 4, 6}, .rack_count = 3});
-  cluster.append_value(1, "kept");
-  cluster.back_up_nodes({6, 7});
-  cluster.move_partition({5, 6, 7});
-  cluster.wait_until_recovered();
-  cluster.kill_nodes({6});
-  cluster.restore_nodes({7}, RestoreLevel::kFile);
-  cluster.run_for(5s);
-  ASSERT_EQ(cluster.find_replica(5).at("role"), "primary");
-  EXPECT_THAT(cluster.find_replica(7), ContainsText("confirm-restore"));
-  cluster.call_admin(7, "node.confirm_restore");
-  cluster.restore_nodes({6}, RestoreLevel::kFile);
-  confirm_until_recovered(cluster, {6});
-  cluster.append_value(1, "new");
-  EXPECT_THAT(cluster.read_values(1), testing::ElementsAre("kept", "new"));
+  bool has_kept_view = false;
+  for (Duration delay = 0ms; !has_kept_view; delay += 13ms) {
+    ASSERT_LT(delay, 500ms);
+    FaultCluster cluster({.node_count = 7, .members = {5, 4, 6}, .rack_count = 3});
+    cluster.append_value(1, "kept");
+    cluster.back_up_nodes({6, 7});
+    cluster.move_partition({5, 6, 7});
+    cluster.wait_until_recovered();
+    cluster.run_for(delay);
+    cluster.restore_nodes({6, 7}, RestoreLevel::kFile);
+    cluster.run_for(5s);
+    has_kept_view = cluster.find_replica(5).at("role") == "primary";
+    EXPECT_THAT(cluster.find_replica(7), ContainsText("confirm-restore"));
+    confirm_until_recovered(cluster, {6, 7});
+    cluster.append_value(1, "new");
+    EXPECT_THAT(cluster.read_values(1), testing::ElementsAre("kept", "new"));
+  }
 }
 
 // The backup follows the appends at once, so its commit point trails them.

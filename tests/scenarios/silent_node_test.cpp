@@ -53,7 +53,7 @@ TEST_F(SilentPrimary, ResentBatchOvertakesNoLaterOne) {
   expect_known_bug(262, [&] { EXPECT_EQ(values, (Values{"initial", "second"})); });
 }
 
-TEST(FailedControlLink, ServingPartitionIsNeverReportedUnavailable) {
+TEST(FailedControlLink, ServingPartitionIsReportedDegraded) {
   FaultCluster cluster({.members = {2, 3, 1}});
   cluster.cut_links({1}, {2});
   cluster.wait_for_status(1, {{"live_node_count", 2}});
@@ -63,8 +63,8 @@ TEST(FailedControlLink, ServingPartitionIsNeverReportedUnavailable) {
     reported_states.insert(cluster.describe_partition(1).at("health").get<std::string>());
     cluster.run_for(100ms);
   }
-  expect_known_bug(
-      458, [&] { EXPECT_THAT(reported_states, testing::Not(testing::Contains("unavailable"))); });
+  EXPECT_THAT(reported_states, testing::Not(testing::Contains("unavailable")));
+  expect_known_bug(458, [&] { EXPECT_THAT(reported_states, testing::ElementsAre("degraded")); });
 }
 
 // Nodes 2 and 3 do not reach each other, and the control primary reaches both.
