@@ -12,16 +12,12 @@ constexpr SettingRule kPartitionCount{"num.partitions", "1", kPlainUnits, 1,
                                       kMaxTopicPartitionCount};
 constexpr std::array kRules{kAutomaticCreation, kPartitionCount};
 
-std::string make_stored_key(std::string_view name) {
-  return fmt::format("{}cluster.{}", kStatePrefix, name);
-}
-
 EffectiveSetting get_effective_setting(const ClusterMetadata& metadata, const SettingRule& rule) {
   const Topic* topic = metadata.find_topic(kControlTopic);
-  const std::string key = make_stored_key(rule.name);
-  const bool is_default = topic == nullptr || !topic->settings.contains(key);
-  return {std::string(rule.name),
-          is_default ? std::string(rule.default_value) : topic->settings.at(key), is_default};
+  const std::string key(rule.name);
+  const bool is_default = topic == nullptr || !topic->state.cluster_settings.contains(key);
+  return {key, is_default ? std::string(rule.default_value) : topic->state.cluster_settings.at(key),
+          is_default};
 }
 
 }  // namespace
@@ -34,16 +30,8 @@ std::vector<EffectiveSetting> list_cluster_settings(const ClusterMetadata& metad
 }
 
 Result<> store_cluster_setting(const std::string& name, const std::optional<std::string>& value,
-                               TopicSettings& control_settings) {
-  return TRY(get_rule(kRules, name))->store_value(make_stored_key(name), value, control_settings);
-}
-
-void copy_cluster_settings(const TopicSettings& source, TopicSettings& target) {
-  for (const SettingRule& rule : kRules) {
-    const std::string key = make_stored_key(rule.name);
-    target.erase(key);
-    if (source.contains(key)) target[key] = source.at(key);
-  }
+                               TopicSettings& settings) {
+  return TRY(get_rule(kRules, name))->store_value(name, value, settings);
 }
 
 bool is_topic_creation_automatic(const ClusterMetadata& metadata) {

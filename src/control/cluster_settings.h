@@ -2,8 +2,8 @@
 
 #include "control/metadata.h"
 
-// The settings of the whole cluster, with Kafka's broker keys. They are stored as state keys of
-// kControlTopic, which every format version holds and releases before 1.4 ignore.
+// The settings of the whole cluster, with Kafka's broker keys. They are part of the
+// TopicState of kControlTopic.
 namespace vrlog::control {
 
 inline constexpr std::uint32_t kMaxTopicPartitionCount = 10'000;
@@ -12,10 +12,7 @@ std::vector<EffectiveSetting> list_cluster_settings(const ClusterMetadata& metad
 
 // No value restores the default.
 Result<> store_cluster_setting(const std::string& name, const std::optional<std::string>& value,
-                               TopicSettings& control_settings);
-
-// Both are settings of kControlTopic.
-void copy_cluster_settings(const TopicSettings& source, TopicSettings& target);
+                               TopicSettings& settings);
 
 bool is_topic_creation_automatic(const ClusterMetadata& metadata);
 std::uint32_t get_default_partition_count(const ClusterMetadata& metadata);

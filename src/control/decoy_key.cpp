@@ -1,17 +1,10 @@
 #include "control/decoy_key.h"
 
 namespace vrlog::control {
-namespace {
-
-// A setting of kControlTopic, which every format version can store. The prefix of state keys hides
-// it from the admin API.
-constexpr const char* kDecoyKeySetting = "@decoy.key";
-
-}  // namespace
 
 std::string get_decoy_key(const ClusterMetadata& metadata) {
   const Topic& topic = *metadata.find_topic(kControlTopic);
-  if (topic.settings.contains(kDecoyKeySetting)) return topic.settings.at(kDecoyKeySetting);
+  if (topic.state.decoy_key) return *topic.state.decoy_key;
   // Incarnations are random, and no Kafka response holds one.
   std::string key;
   for (const format::Member& member : topic.partitions.front()->membership.members)
@@ -22,9 +15,9 @@ std::string get_decoy_key(const ClusterMetadata& metadata) {
 void store_decoy_key(ClusterView& view) {
   const ClusterMetadata& metadata = view.get_metadata();
   const Topic& topic = *metadata.find_topic(kControlTopic);
-  if (metadata.users.empty() || topic.settings.contains(kDecoyKeySetting)) return;
+  if (metadata.users.empty() || topic.state.decoy_key) return;
   TopicDefinition definition = topic;
-  definition.settings[kDecoyKeySetting] = get_decoy_key(metadata);
+  definition.state.decoy_key = get_decoy_key(metadata);
   view.change_metadata({.topics = {definition}});
 }
 

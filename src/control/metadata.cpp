@@ -53,7 +53,7 @@ void apply_topic_changes(ClusterMetadata& metadata, const MetadataDelta& delta,
         old != metadata.topic_ids.end() && old->second == definition.id)
       metadata.topic_ids.erase(old);
     static_cast<TopicDefinition&>(topic) = definition;
-    topic.config = make_topic_config(definition.settings);
+    topic.config = make_topic_config(definition);
     metadata.topic_ids[definition.name] = definition.id;
     if (definition.id == kControlTopic)
       metadata.lineage = std::make_shared<const Lineage>(*decode_lineage(definition));

@@ -1,7 +1,6 @@
 #include "control/metadata_format.h"
 
 #include "base/user_names.h"
-#include "control/mirror_state.h"
 #include "format/encoder.h"
 #include "format/entry_limits.h"
 #include "format/features.h"

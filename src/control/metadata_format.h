@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/metadata.h"
+#include "format/encoder.h"
 
 // What `upgrade revert` does with each metadata field that the older format version lacks. Set such
 // a field only while ClusterView::can_use_feature allows it.
@@ -8,6 +9,13 @@ namespace vrlog::control {
 
 // Resets the fields that version lacks and whose loss is harmless.
 void clear_newer_fields(MetadataDelta& snapshot, FormatVersion version);
+
+// Returns the size of value in the version in which it is largest. State keys are longer than the
+// fields that replace them.
+std::size_t get_max_encoded_size(const auto& value) {
+  return std::max(format::get_encoded_size(value, format::kSupportedVersions.max),
+                  format::get_encoded_size(value, get_first_version(Feature::kTopicState) - 1));
+}
 
 // Names a feature in use that version cannot hold, and how to stop using it. Returns an empty
 // string if there is none.

@@ -3,9 +3,11 @@
 #include <map>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/client_quota.h"
+#include "control/state_keys.h"
 #include "control/topic_config.h"
 #include "format/features.h"
 #include "format/membership.h"
@@ -13,9 +15,6 @@
 
 // The records that make up the cluster metadata.
 namespace vrlog::control {
-
-// The number of deltas that the control group has committed. `cluster init` creates version 1.
-using MetadataVersion = StrongInteger<struct MetadataVersionTag, std::uint64_t>;
 
 // Names a run of metadata versions. A control group that may have restarted from old disks starts a
 // new branch, so a version and its branch together identify one metadata state.
@@ -139,8 +138,20 @@ struct TopicDefinition {
   // Clients see it in place of each lower leader epoch of a record, which another topic of this
   // name may have used too. At most min_leader_epoch.
   LeaderEpoch min_record_epoch;
+  TopicState state;
 
   bool is_internal() const { return id < kFirstUserTopic; }
+
+  // See format/schema.h. Older formats hold state among the settings.
+  std::optional<TopicDefinition> convert_to_version(FormatVersion version) const {
+    if (has_feature(version, Feature::kTopicState) || state == TopicState{}) return std::nullopt;
+    TopicDefinition converted = *this;
+    add_state_keys(std::exchange(converted.state, {}), converted.settings);
+    return converted;
+  }
+  void convert_from_version(FormatVersion version) {
+    if (!has_feature(version, Feature::kTopicState)) state = take_state_keys(settings);
+  }
 
   static void visit_fields(auto& self, auto& field) {
     field("id", self.id);
@@ -150,6 +161,7 @@ struct TopicDefinition {
     field("format_version", self.format_version);
     field("min_leader_epoch", self.min_leader_epoch, Feature::kMinLeaderEpoch);
     field("min_record_epoch", self.min_record_epoch, Feature::kMinRecordEpoch);
+    field("state", self.state, Feature::kTopicState);
   }
 };
 

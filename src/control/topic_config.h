@@ -4,7 +4,7 @@
 
 namespace vrlog::control {
 
-// What a topic's settings make nodes do now. A retention limit of -1 means no limit.
+// What a topic's definition makes nodes do now. A retention limit of -1 means no limit.
 struct TopicConfig {
   // While a shorter retention is delayed, these are the previous limits.
   std::int64_t retention_ms = -1;
@@ -13,18 +13,18 @@ struct TopicConfig {
   std::int64_t segment_ms = 0;
   std::int64_t max_message_bytes = 0;
   bool uses_log_append_time = false;
-  // See control/mirror_state.h.
+  // The rest follows from TopicState.
   bool is_mirror_target = false;
   bool has_mirror_change = false;
-  // Set from `topic delete` until the topic leaves the metadata. Clients do not see such a topic.
   std::optional<TopicDeletion> deletion;
   std::set<Incarnation> displaced_replicas;
-  // See load_shared_name.
   bool has_shared_name = false;
 
   bool operator==(const TopicConfig&) const = default;
 };
 
-TopicConfig make_topic_config(const TopicSettings& settings);
+struct TopicDefinition;
+
+TopicConfig make_topic_config(const TopicDefinition& topic);
 
 }  // namespace vrlog::control

@@ -50,6 +50,7 @@ class Decoder {
       read_collection(value);
     } else {
       read_fields(value);
+      if constexpr (ConvertedType<Value>) value.convert_from_version(version_);
     }
   }
 

@@ -51,6 +51,9 @@ class Encoder {
     } else if constexpr (CollectionType<Value>) {
       write_length(value.size());
       for (const auto& element : value) write_value(element);
+    } else if constexpr (ConvertedType<Value>) {
+      const auto converted = value.convert_to_version(version_);
+      converted ? write_fields(*converted) : write_fields(value);
     } else {
       write_fields(value);
     }

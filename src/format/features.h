@@ -56,6 +56,7 @@ enum class Feature : std::uint8_t {
   kWalOverflow = 7,         // A WAL can continue in an overflow file.
 
   kVolumePositions = 8,  // NodeReport::volumes and WalWitness::volumes
+  kTopicState = 8,       // TopicDefinition::state
 };
 
 constexpr FormatVersion get_first_version(Feature feature) {

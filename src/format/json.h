@@ -32,6 +32,10 @@ nlohmann::json dump_json(const Value& value, FormatVersion version = kSupportedV
     for (const auto& element : value) array.push_back(dump_json(element, version));
     return array;
   } else {
+    if constexpr (ConvertedType<Value>) {
+      if (const auto converted = value.convert_to_version(version))
+        return dump_json(*converted, version);
+    }
     auto object = nlohmann::json::object();
     for_each_field(value, [&](std::string_view name, const auto& field, VersionRange versions) {
       if (versions.contains(version)) object[std::string(name)] = dump_json(field, version);

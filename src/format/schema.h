@@ -34,6 +34,10 @@
 // after format 1, define `constexpr FormatVersion get_first_version(Enum)` beside the enum. A
 // variant alternative added after format 1 goes last and declares `static constexpr FormatVersion
 // kFirstVersion`.
+//
+// A type whose older versions hold some fields in another form defines convert_to_version, which
+// returns the value to encode in its place, if any, and convert_from_version, which undoes that
+// after decoding.
 namespace vrlog::format {
 
 // Adapts callback(name, value, versions) to the three forms of call in a field list.
@@ -79,6 +83,9 @@ concept SortedType = requires { typename Value::key_compare; };
 template <typename Value>
 concept CollectionType =
     !ByteStringType<Value> && (SortedType<Value> || requires(Value value) { value.pop_back(); });
+
+template <typename Value>
+concept ConvertedType = requires(const Value value) { value.convert_to_version(kFormat1); };
 
 template <typename Collection>
 struct MutableElement {

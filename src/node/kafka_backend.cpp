@@ -5,7 +5,7 @@
 #include "base/user_names.h"
 #include "control/cluster_settings.h"
 #include "control/decoy_key.h"
-#include "control/topic_state.h"
+#include "control/retention_delay.h"
 #include "format/entry_limits.h"
 #include "node/kafka_conversions.h"
 #include "node/loop_callback.h"
@@ -224,7 +224,7 @@ std::vector<kafka::TopicSetting> KafkaBackend::list_topic_settings(TopicId id) c
       to_kafka_settings(control::list_effective_settings(topic->settings));
   for (kafka::TopicSetting& setting : settings) {
     if (std::ranges::count(control::kRetentionKeys, setting.name) == 0) continue;
-    const std::int64_t limit = control::get_enforced_limit(topic->settings, setting.name);
+    const std::int64_t limit = control::get_enforced_limit(*topic, setting.name);
     if (limit != control::get_integer_setting(topic->settings, setting.name))
       setting.enforced_value = std::to_string(limit);
   }

@@ -1,6 +1,7 @@
 #include "node/record_operations.h"
 
 #include "control/admin/setting_changes.h"
+#include "control/retention_delay.h"
 #include "node/salvage_operations.h"
 #include "partition/requests.h"
 
@@ -18,11 +19,12 @@ constexpr Duration kPreviewTimeout = 1s;
 // Returns nothing unless config is valid and shortens a limit that is in force.
 std::optional<PreviewRetentionRequest> make_preview_request(const control::Topic& topic,
                                                             const Json& config) {
-  control::TopicSettings settings = topic.settings;
+  control::TopicDefinition changed = topic;
+  control::TopicSettings& settings = changed.settings;
   if (!control::has_retention_key(&config) || !control::apply_settings(settings, &config))
     return std::nullopt;
-  control::delay_retention(topic.settings, settings);
-  if (!control::has_delayed_retention(settings)) return std::nullopt;
+  control::delay_retention(topic, changed);
+  if (!changed.state.has_delayed_retention()) return std::nullopt;
   return PreviewRetentionRequest{
       .retention_ms = control::get_integer_setting(settings, "retention.ms"),
       .retention_bytes = control::get_integer_setting(settings, "retention.bytes")};

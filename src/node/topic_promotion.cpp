@@ -1,6 +1,5 @@
 #include "node/topic_promotion.h"
 
-#include "control/mirror_state.h"
 #include "kafka/handlers/coordinator_client.h"
 #include "node/mirror_lag.h"
 
@@ -21,7 +20,7 @@ std::string find_loss_reason(const control::Topic& topic, const kafka::OffsetsRe
     if (partition.topic != topic.id) continue;
     const std::optional<MirrorLag> lag =
         load_mirror_lag(Json::parse(commit.metadata, nullptr, /*allow_exceptions=*/false));
-    if (!lag || lag->promotion_count != control::load_promotion_count(topic.settings)) continue;
+    if (!lag || lag->promotion_count != topic.state.promotion_count) continue;
     missing_count += lag->record_count;
     is_source_growing |= lag->is_source_growing;
     is_overdue |= lag->expiry_time && *lag->expiry_time < now;
@@ -47,7 +46,7 @@ void promote_topic(const ShardSet& shards, control::Agent& agent, Json arguments
   // The control primary lacks this argument, and refuses any value that remains.
   if (arguments.contains("force") && arguments.at("force").is_boolean()) arguments.erase("force");
   if (is_forced || topic == nullptr || coordinators == nullptr ||
-      control::load_mirror_state(topic->settings) != control::MirrorState::kTarget ||
+      topic->state.mirror_state != control::MirrorState::kTarget ||
       arguments.value("is_poll", Json()) == Json(true)) {
     return agent.call_admin_for_client("topic.promote", arguments, is_client_connected,
                                        std::move(on_done));

@@ -14,7 +14,8 @@ Result<Json> get_cluster_settings(ClusterView& view, const Arguments& /*argument
 
 Result<Json> alter_cluster(ClusterView& view, const Arguments& arguments) {
   TopicDefinition topic = *view.get_metadata().find_topic(kControlTopic);
-  TRY(apply_settings(topic.settings, arguments.find_json("config"), store_cluster_setting));
+  TRY(apply_settings(topic.state.cluster_settings, arguments.find_json("config"),
+                     store_cluster_setting));
   if (!TRY(arguments.get_value("dry_run", false))) view.change_metadata({.topics = {topic}});
   return get_cluster_settings(view, arguments);
 }

@@ -6,7 +6,7 @@ namespace {
 
 Result<Json> set_mirror_state(ClusterView& view, const Arguments& arguments, MirrorState state) {
   const auto topic = TRY(get_topic(view, TRY(arguments.get_value<std::string>("name"))));
-  if (load_mirror_state(topic->settings) != state)
+  if (topic->state.mirror_state != state)
     TRY(check_may_start(arguments, state == MirrorState::kTarget ? "demotion" : "promotion"));
   Json json = make_progress_json(TRY(change_mirror_state(view, *topic, state)));
   json["has_started"] = true;

@@ -7,6 +7,7 @@
 #include "control/policy/placement.h"
 #include "control/policy/repair.h"
 #include "control/policy/topic_lifecycle.h"
+#include "control/retention_delay.h"
 #include "format/entry_limits.h"
 #include "format/features.h"
 
@@ -167,17 +168,17 @@ Json make_topic_json(const ClusterView& view, const TopicDefinition& topic,
             {"replica_count", topic.replica_count},
             {"format_version", topic.format_version},
             {"stored_bytes", stored_size},
-            {"mirror_state", get_mirror_state_name(load_mirror_state(topic.settings))},
-            {"promotion_count", load_promotion_count(topic.settings)},
+            {"mirror_state", get_mirror_state_name(topic.state.mirror_state)},
+            {"promotion_count", topic.state.promotion_count},
             {"config", settings}};
-  if (load_deletion(topic.settings)) {
+  if (topic.state.deletion) {
     json["deleted_name"] = topic.name;
     json["purge_delay_ms"] = get_purge_delay(view, *view.get_metadata().find_topic(topic.id)) / 1ms;
   }
-  if (has_delayed_retention(topic.settings)) {
+  if (topic.state.has_delayed_retention()) {
     json["retention_delay_ms"] = get_retention_delay(view, topic.id) / 1ms;
     for (const char* name : kRetentionKeys)
-      json["enforced_retention"][name] = std::to_string(get_enforced_limit(topic.settings, name));
+      json["enforced_retention"][name] = std::to_string(get_enforced_limit(topic, name));
   }
   return json;
 }
@@ -191,7 +192,7 @@ Result<Json> create_topic(ClusterView& view, const Arguments& arguments) {
   topic.min_leader_epoch = get_min_leader_epoch(view, name);
   if (TRY(arguments.get_value("mirror", false))) {
     TRY(check_mirror_format(view, topic));
-    store_mirror_state(MirrorState::kTarget, topic.settings);
+    topic.state.set_mirror_state(MirrorState::kTarget);
   }
   if (should_refuse_lower_epochs(view, topic)) topic.min_record_epoch = topic.min_leader_epoch;
   TRY(apply_arguments(view, arguments, topic));
@@ -218,11 +219,11 @@ Result<Json> alter_topic(ClusterView& view, const Arguments& arguments) {
   const bool is_forced = TRY(arguments.get_value("force", false));
   const bool is_dry_run = TRY(arguments.get_value("dry_run", false));
   TRY(check_alteration(view, *existing, topic, is_forced));
-  delay_retention(existing->settings, topic.settings);
+  delay_retention(*existing, topic);
   // The force of a call that sets no retention limit does not apply to an earlier change.
   if ((is_forced && has_retention_key(arguments.find_json("config"))) ||
       has_full_disk(view, *existing))
-    end_retention_delay(topic.settings);
+    topic.state.end_retention_delay();
   TRY(store_topic(view, topic, partition_count, is_dry_run, arguments.find_json("assignments")));
   if (!is_dry_run && !has_equal_retention(existing->settings, topic.settings))
     view.topic_timers.retention_start_times[topic.id] = view.topic_timers.run_time;

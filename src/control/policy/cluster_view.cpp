@@ -16,7 +16,7 @@ void ClusterView::change_metadata(MetadataDelta delta) {
 std::vector<MetadataDelta> ClusterView::take_changes(std::size_t max_size) {
   std::vector<MetadataDelta> deltas;
   for (std::size_t size = 0; !changes_.empty(); changes_.pop_front()) {
-    size += format::get_encoded_size(changes_.front(), format::kSupportedVersions.max);
+    size += get_max_encoded_size(changes_.front());
     if (size > max_size && !deltas.empty()) break;
     deltas.push_back(std::move(changes_.front()));
   }

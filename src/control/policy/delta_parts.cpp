@@ -1,6 +1,6 @@
 #include "control/policy/delta_parts.h"
 
-#include "format/encoder.h"
+#include "control/metadata_format.h"
 
 namespace vrlog::control {
 namespace {
@@ -21,7 +21,7 @@ std::vector<MetadataDelta> split_records(MetadataDelta delta, std::size_t max_si
   std::size_t part_size = 0;
   const auto add_records = [&](auto member) {
     for (auto& record : records.*member) {
-      const std::size_t size = format::get_encoded_size(record, format::kSupportedVersions.max);
+      const std::size_t size = get_max_encoded_size(record);
       if (part_size > 0 && part_size + size > max_size) {
         parts.emplace_back();
         part_size = 0;

@@ -32,7 +32,7 @@ void describe_topic(const ClusterView& view, const Topic* previous, const Topic*
     if (!is_live(previous) && !is_live(copied)) return;
     lines.push_back(fmt::format(
         "{} is deleted, as in one of the histories; `vrlog topic undelete {}` restores it for {}s",
-        subject, topic.name, topic.config.deletion->remaining_time / 1s));
+        subject, topic.name, topic.config.deletion->get_remaining_time() / 1s));
     return;
   }
   if (!is_live(previous)) {
@@ -49,7 +49,7 @@ void describe_topic(const ClusterView& view, const Topic* previous, const Topic*
     return settings;
   };
   describe_settings(subject, list_settings(*previous), list_settings(topic), lines);
-  if (has_delayed_retention(topic.settings)) {
+  if (topic.state.has_delayed_retention()) {
     lines.push_back(fmt::format(
         "{}: the shorter retention deletes records in {}s, unless `vrlog topic alter` undoes it",
         subject, view.options.record_deletion_delay / 1s));

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "control/mirror_state.h"
 #include "control/policy/cluster_view.h"
 
 namespace vrlog::control {

@@ -11,16 +11,11 @@ namespace {
 // Bounds the time for which one call occupies the event loop.
 constexpr std::size_t kMaxRepairCount = 256;
 
-// A hidden setting of kControlTopic, which every format version can store. Its value is the
-// registration that was lost.
-std::string make_lost_node_key(NodeId node) { return fmt::format("@lost.node.{}", node); }
-
 bool is_lost(const ClusterView& view, const NodeInfo& node) {
   if (!view.is_down(node.id)) return false;
-  const TopicSettings& settings = view.get_metadata().find_topic(kControlTopic)->settings;
-  const auto setting = settings.find(make_lost_node_key(node.id));
-  return setting != settings.end() &&
-         setting->second == std::to_string(node.registration_version.value);
+  const auto& lost_nodes = view.get_metadata().find_topic(kControlTopic)->state.lost_nodes;
+  const auto lost = lost_nodes.find(node.id);
+  return lost != lost_nodes.end() && lost->second == node.registration_version;
 }
 
 void forget_returned_nodes(ClusterView& view) {
@@ -28,7 +23,7 @@ void forget_returned_nodes(ClusterView& view) {
   std::size_t erased_count = 0;
   for (const auto& [id, node] : view.get_metadata().nodes) {
     if (view.is_up(id) || node->state == NodeState::kDecommissioned)
-      erased_count += topic.settings.erase(make_lost_node_key(id));
+      erased_count += topic.state.lost_nodes.erase(id);
   }
   if (erased_count > 0) view.change_metadata({.topics = {std::move(topic)}});
 }
@@ -231,8 +226,7 @@ std::size_t repair_assignments(ClusterView& view, const std::vector<NodeId>& for
 void record_lost_nodes(ClusterView& view, const std::vector<NodeId>& nodes) {
   TopicDefinition topic = *view.get_metadata().find_topic(kControlTopic);
   for (const NodeId node : nodes)
-    topic.settings[make_lost_node_key(node)] =
-        std::to_string(view.get_metadata().find_node(node)->registration_version.value);
+    topic.state.lost_nodes[node] = view.get_metadata().find_node(node)->registration_version;
   view.change_metadata({.topics = {std::move(topic)}});
 }
 

@@ -111,7 +111,7 @@ void fence_outdated_process(ClusterView& view, const NodeRegistration& process,
         std::ranges::none_of(topic->partitions, has_replica) ||
         !deletion->fenced_nodes.insert(process.id).second)
       continue;
-    store_deletion(deletion, delta.topics.emplace_back(*topic).settings);
+    delta.topics.emplace_back(*topic).state.deletion = deletion;
   }
   if (!delta.topics.empty()) view.change_metadata(std::move(delta));
 }

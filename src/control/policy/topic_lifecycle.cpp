@@ -21,7 +21,7 @@ constexpr LeaderEpoch kMaxMinLeaderEpoch{INT32_MAX / 2};
 // Returns an estimate from above if a partition has not reported to this control primary.
 LeaderEpoch get_highest_leader_epoch(const ClusterView& view, const Topic& topic) {
   const LeaderEpoch stored_epoch =
-      topic.config.deletion ? topic.config.deletion->leader_epoch : LeaderEpoch{};
+      topic.config.deletion ? topic.config.deletion->get_leader_epoch() : LeaderEpoch{};
   LeaderEpoch epoch = std::max(topic.min_leader_epoch, stored_epoch);
   bool has_unreported_partition = false;
   for (GroupId group{topic.id}; group.partition < topic.partitions.size(); ++group.partition) {
@@ -58,7 +58,7 @@ bool can_topic_use_feature(const ClusterView& view, const TopicDefinition& topic
 // Release 1.4 records no name that a removal or a rename has released, and later ones not all.
 bool has_forgotten_names(const ClusterMetadata& metadata) {
   const auto known_count = std::ranges::count_if(metadata.topics, [](const auto& entry) {
-    return !entry.second->is_internal() && !load_previous_name(entry.second->settings);
+    return !entry.second->is_internal() && !entry.second->state.previous_name;
   });
   // A branch skips IDs, which no topic has had.
   const Lineage& lineage = *metadata.lineage;
@@ -74,7 +74,7 @@ bool has_ambiguous_epochs(const ClusterView& view, const Topic& topic, const std
   if (name != get_original_name(topic.name))
     return !others.empty() || has_forgotten_names(view.get_metadata());
   // A control primary of release 1.4 marks no predecessor.
-  return load_shared_epochs(topic.settings) || std::ranges::any_of(others, [&](const auto& other) {
+  return topic.state.has_shared_epochs || std::ranges::any_of(others, [&](const auto& other) {
            return other->config.deletion->version > topic.config.deletion->version;
          });
 }
@@ -91,7 +91,7 @@ TopicDefinition make_deleted_definition(const ClusterView& view, const Topic& to
                                         TopicDeletion deletion) {
   deletion.leader_epoch = get_highest_leader_epoch(view, topic);
   TopicDefinition deleted = topic;
-  store_deletion(deletion, deleted.settings);
+  deleted.state.deletion = deletion;
   return deleted;
 }
 
@@ -110,9 +110,9 @@ void mark_deleted_predecessors(ClusterView& view, const Topic& successor) {
         (deletion && topic->config.deletion->version >= deletion->version))
       continue;
     TopicDefinition marked = *topic;
-    mark_shared_name(marked.settings);
-    store_shared_epochs(true, marked.settings);
-    if (marked.settings != topic->settings) view.change_metadata({.topics = {std::move(marked)}});
+    marked.state.has_shared_name = true;
+    marked.state.has_shared_epochs = true;
+    if (marked.state != topic->state) view.change_metadata({.topics = {std::move(marked)}});
   }
 }
 
@@ -120,11 +120,9 @@ void mark_deleted_predecessors(ClusterView& view, const Topic& successor) {
 // renaming.
 MetadataDelta make_released_names_delta(const ClusterMetadata& metadata,
                                         const std::vector<TopicId>& topics) {
-  std::vector<std::string_view> names;
-  names.reserve(topics.size());
-  for (const TopicId id : topics) names.push_back(get_original_name(metadata.topics.at(id)->name));
   TopicDefinition control_topic = *metadata.find_topic(kControlTopic);
-  add_released_names(names, control_topic.settings);
+  for (const TopicId id : topics)
+    control_topic.state.add_released_name(get_original_name(metadata.topics.at(id)->name));
   return {.topics = {std::move(control_topic)}};
 }
 
@@ -137,7 +135,7 @@ void advance_run_time(ClusterView& view) {
   for (const auto& [id, topic] : view.get_metadata().topics) {
     if (topic->config.deletion)
       timers.deletions.try_emplace(id, DeletionTimer{.fence_version = view.get_metadata().version});
-    if (has_delayed_retention(topic->settings)) timers.retention_start_times.try_emplace(id);
+    if (topic->state.has_delayed_retention()) timers.retention_start_times.try_emplace(id);
   }
 }
 
@@ -186,12 +184,12 @@ void end_retention_delays(ClusterView& view) {
   const bool may_have_full_disk = is_any_disk_full(view);
   std::erase_if(view.topic_timers.retention_start_times, [&](const auto& entry) {
     const Topic* topic = view.get_metadata().find_topic(entry.first);
-    if (topic == nullptr || !has_delayed_retention(topic->settings)) return true;
+    if (topic == nullptr || !topic->state.has_delayed_retention()) return true;
     const bool is_disk_full = may_have_full_disk && has_full_disk(view, *topic);
     if (!is_disk_full && get_retention_delay(view, topic->id) > Duration{}) return false;
     log_info("event=retention_shortened topic={:?} is_disk_full={}", topic->name, is_disk_full);
     TopicDefinition changed = *topic;
-    end_retention_delay(changed.settings);
+    changed.state.end_retention_delay();
     view.change_metadata({.topics = {std::move(changed)}});
     return true;
   });
@@ -254,7 +252,7 @@ void schedule_purge(ClusterView& view, const Topic& topic, Duration purge_delay)
   timers.deletions.try_emplace(topic.id, DeletionTimer{.fence_version = version})
       .first->second.start_time = timers.run_time;
   TopicDeletion deletion = topic.config.deletion.value_or(TopicDeletion{.version = version.value});
-  deletion.remaining_time = std::chrono::ceil<std::chrono::milliseconds>(purge_delay);
+  deletion.remaining_ms = std::chrono::ceil<std::chrono::milliseconds>(purge_delay).count();
   if (topic.config.deletion) return change_deletion(view, topic, deletion);
   rename_topic(view, make_deleted_definition(view, topic, deletion),
                fmt::format("{}{}", make_deleted_name_prefix(topic.name), topic.id));
@@ -278,7 +276,7 @@ void restore_topic(ClusterView& view, const Topic& topic, const std::string& nam
   const bool is_renamed = name != get_original_name(topic.name);
   if (is_renamed) {
     mark_deleted_predecessors(view, topic);
-    store_previous_name(get_original_name(topic.name), restored.settings);
+    restored.state.previous_name = get_original_name(topic.name);
     MetadataDelta delta = make_released_names_delta(view.get_metadata(), {topic.id});
     // The next topic of the old name starts above the epochs of this one.
     delta.min_leader_epoch = find_next_min_leader_epoch(view, topic);
@@ -288,8 +286,8 @@ void restore_topic(ClusterView& view, const Topic& topic, const std::string& nam
   if (can_topic_use_feature(view, topic, Feature::kMinRecordEpoch) &&
       (is_renamed || has_ambiguous_epochs(view, topic, name)))
     restored.min_record_epoch = restored.min_leader_epoch;
-  store_shared_epochs(false, restored.settings);
-  store_deletion(std::nullopt, restored.settings);
+  restored.state.has_shared_epochs = false;
+  restored.state.deletion = std::nullopt;
   rename_topic(view, std::move(restored), name);
 }
 
@@ -312,11 +310,11 @@ bool should_refuse_lower_epochs(const ClusterView& view, const TopicDefinition& 
   const ClusterMetadata& metadata = view.get_metadata();
   if (!can_topic_use_feature(view, topic, Feature::kMinRecordEpoch)) return false;
   if (!list_deleted_topics(metadata, topic.name).empty()) return true;
-  if (!has_released_name(metadata.find_topic(kControlTopic)->settings, topic.name)) return false;
+  if (!metadata.find_topic(kControlTopic)->state.has_released_name(topic.name)) return false;
   // A copy's consumers can have the epochs of its source, and a purge may be long ago.
-  return load_mirror_state(topic.settings) == MirrorState::kNone ||
+  return topic.state.mirror_state == MirrorState::kNone ||
          std::ranges::any_of(metadata.topics, [&](const auto& entry) {
-           return load_previous_name(entry.second->settings) == topic.name;
+           return entry.second->state.previous_name == topic.name;
          });
 }
 
@@ -330,7 +328,7 @@ LeaderEpoch get_min_leader_epoch(const ClusterView& view, std::string_view name)
 
 Duration get_purge_delay(const ClusterView& view, const Topic& topic) {
   const TopicTimers& timers = view.topic_timers;
-  Duration delay = topic.config.deletion->remaining_time;
+  Duration delay = topic.config.deletion->get_remaining_time();
   if (const auto timer = timers.deletions.find(topic.id); timer != timers.deletions.end())
     delay -= timers.run_time - timer->second.start_time;
   return std::max(delay, Duration{});

@@ -1,6 +1,6 @@
 #include "control/policy/topic_merge.h"
 
-#include "control/cluster_settings.h"
+#include "control/retention_delay.h"
 
 namespace vrlog::control {
 namespace {
@@ -26,14 +26,15 @@ std::optional<TopicDeletion> merge_deletions(const ClusterView& view, const Clus
       (is_live(known) || is_common_version(view.get_metadata(), copy,
                                            MetadataVersion{known->config.deletion->version})))
     return std::nullopt;
-  const TopicDeletion new_deletion{.remaining_time = std::chrono::ceil<std::chrono::milliseconds>(
-                                       view.options.topic_purge_delay)};
+  const TopicDeletion new_deletion{
+      .remaining_ms =
+          std::chrono::ceil<std::chrono::milliseconds>(view.options.topic_purge_delay).count()};
   TopicDeletion merged{.has_stopped = true};
   for (const Topic* topic : {known, copied}) {
     if (topic == nullptr) continue;
     const TopicDeletion deletion = topic->config.deletion.value_or(new_deletion);
     merged.version = std::max(merged.version, deletion.version);
-    merged.remaining_time = std::max(merged.remaining_time, deletion.remaining_time);
+    merged.remaining_ms = std::max(merged.remaining_ms, deletion.remaining_ms);
     merged.leader_epoch = std::max(merged.leader_epoch, deletion.leader_epoch);
     merged.has_stopped &= deletion.has_stopped;
   }
@@ -58,10 +59,11 @@ TopicDefinition merge_definitions(const Topic& known, const Topic& copied) {
   if (topic.id == kControlTopic) {
     topic.replica_count = known.replica_count;
     topic.settings = known.settings;
-    copy_cluster_settings(copied.settings, topic.settings);
-    merge_released_names(copied.settings, topic.settings);
+    topic.state = known.state;
+    topic.state.cluster_settings = copied.state.cluster_settings;
+    topic.state.merge_released_names(copied.state);
   } else {
-    extend_retention_delay(known.settings, topic.settings);
+    extend_retention_delay(known, topic);
   }
   return topic;
 }
@@ -89,7 +91,7 @@ void displace_groups(const ClusterView& view, const ClusterMetadata& copy, Topic
                   copy.find_topic(topic.id)->min_leader_epoch});
     topic.min_leader_epoch = std::max(topic.min_leader_epoch, epoch + kEpochMargin);
   }
-  add_displaced_replicas(incarnations, topic.settings);
+  topic.state.displaced_replicas.merge(incarnations);
 }
 
 // Each history can have created a topic of the same name. The copy's topic keeps it.
@@ -169,7 +171,7 @@ std::vector<TopicDefinition> merge_topics(const ClusterView& view, const Cluster
       topic.name =
           fmt::format("{}{}", make_deleted_name_prefix(get_original_name(topic.name)), topic.id);
     }
-    store_deletion(deletion, topic.settings);
+    topic.state.deletion = deletion;
     topics.push_back(std::move(topic));
   }
   rename_conflicting_topics(copy, topics);

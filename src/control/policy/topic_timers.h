@@ -6,7 +6,7 @@ namespace vrlog::control {
 
 // The control primary's soft state for a deleted topic.
 struct DeletionTimer {
-  // The values of TopicTimers::run_time at which the committed remaining_time was current, and
+  // The values of TopicTimers::run_time at which the committed remaining_ms was current, and
   // since which every partition has been fenced.
   Duration start_time{};
   std::optional<Duration> fence_time;

@@ -18,9 +18,8 @@ class DisplacedGroup : public testing::Test {
         "topic.create",
         {{"name", "events"}, {"replicas", 3}, {"assignments", Json::array({{3, 5, 6}})}});
     TopicDefinition topic = *cluster.get_metadata().find_topic(kFirstUserTopic);
-    add_displaced_replicas({kDisplacedOnNode1.incarnation, kDisplacedOnNode3.incarnation,
-                            kDisplacedOnNode4.incarnation},
-                           topic.settings);
+    topic.state.displaced_replicas = {kDisplacedOnNode1.incarnation, kDisplacedOnNode3.incarnation,
+                                      kDisplacedOnNode4.incarnation};
     cluster.view.change_metadata({.topics = {topic}});
     founders = get_assigned_membership().members;
   }
