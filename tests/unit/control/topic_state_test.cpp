@@ -13,8 +13,8 @@ namespace {
 constexpr FormatVersion kKeysVersion = get_first_version(Feature::kTopicState) - 1;
 
 TopicDefinition recode_topic(const TopicDefinition& topic, FormatVersion version) {
-  return require_value(
-      format::decode_value<TopicDefinition>(format::encode_value(topic, version), version));
+  return format::decode_value<TopicDefinition>(format::encode_value(topic, version), version)
+      .value();
 }
 
 // Returns the state that stored_settings hold, and checks that a finalize and a revert restore
