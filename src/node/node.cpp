@@ -319,8 +319,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
             .seeds = options_.seeds,
             .cluster_id = identity_.cluster_id,
             .boot_wal_positions = std::move(wal_positions),
-            .has_local_predecessor =
-                directory.options.has_voting_predecessor || directory.shards.front().is_current,
+            .has_local_predecessor = directory.shards.front().is_current,
             .metadata_file = find_node_file(directory, control::kMetadataFileName),
             .metadata_base_files = {find_node_file(directory, control::kMetadataBaseFileNames[0]),
                                     find_node_file(directory, control::kMetadataBaseFileNames[1])},
@@ -517,19 +516,26 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   }
 
   void handle_join_refusal(const Error& error) override {
+    const bool is_unsupported = error.code == ErrorCode::kUnsupportedVersion;
+    const bool is_limited =
+        is_unsupported && get_registered_versions(options_) != options_.format_versions;
+    const Error reason{error.code,
+                       (is_limited ? "with several data_directories, " : "") + error.message};
+    if (is_erasing_) return;
+    if (!is_unsupported || !store_ || store_->get_record().cluster_id != ClusterId{})
+      return stop_node(reason);
     // The release that the cluster accepts might refuse the directory that this one formatted.
-    if (error.code == ErrorCode::kUnsupportedVersion && store_ &&
-        store_->get_record().cluster_id == ClusterId{}) {
-      for (const replica::VolumeStatus& volume : volumes_.list_statuses()) {
+    // A pending write would add a file during the erasure.
+    is_erasing_ = true;
+    release_storage([this, reason, volumes = volumes_.list_statuses()] {
+      for (const replica::VolumeStatus& volume : volumes) {
         if (!volume.failure.empty()) continue;
         if (const Result<> erased = storage::erase_directory(loop_.get_disk(), volume.path);
             !erased)
           log_warning("event=directory_not_erased reason={:?}", erased.error().message);
       }
-    }
-    const bool is_limited = error.code == ErrorCode::kUnsupportedVersion &&
-                            get_registered_versions(options_) != options_.format_versions;
-    stop_node({error.code, (is_limited ? "with several data_directories, " : "") + error.message});
+      stop_node(reason);
+    });
   }
 
   void attest_disk(Function<void(Result<>)> on_done) override {
@@ -591,6 +597,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   bool is_drain_requested_ = false;
   // The metadata that the agent publishes from now on is not durable.
   bool is_releasing_ = false;
+  bool is_erasing_ = false;
   bool is_rolled_back_ = false;
 };
 
@@ -619,7 +626,6 @@ Result<std::unique_ptr<Node>> Node::boot_node(const NodeOptions& options,
        .support = make_format_support(options.format_versions),
        .storage = options.storage,
        .volatile_memory = &environment.get_volatile_memory(),
-       .has_voting_predecessor = environment.has_voting_predecessor(),
        .has_witnessing_predecessor = environment.has_witnessing_predecessor()},
       options.list_data_directories(),
       [&](const auto& directory) { return check_replicas(loop.get_disk(), directory); },

@@ -32,7 +32,6 @@ class NodeEnvironment {
   // Without one, client connections stay on the event loop that adopted them.
   virtual LoopPool* get_loop_pool() { return nullptr; }
   // See storage::DirectoryOptions.
-  virtual bool has_voting_predecessor() const { return false; }
   virtual bool has_witnessing_predecessor() const { return false; }
   // The problems of the process and its machine.
   virtual NodeProblems list_problems() { return {}; }

@@ -18,19 +18,15 @@ bool is_waiting_for_operator(const vsr::Replica& protocol) {
 
 void confirm_loss(replica::HostedReplica& replica, const ClusterView& view, WallTime wall_time) {
   View min_view;
-  std::set<NodeId> excluded_primaries;
   if (const std::optional<LeaderEpoch> epoch = replica.get_machine().find_client_epoch()) {
     const control::LeaderInfo* leader = view.find_leader(replica.get_group());
     min_view = choose_view_after_loss(
         std::max(*epoch, leader != nullptr ? leader->leader_epoch : LeaderEpoch{}),
         replica.get_protocol().get_format_version(), wall_time);
-    excluded_primaries =
-        list_members_without_epoch_skip(*view.metadata, replica.get_protocol().get_membership());
   }
   replica.send_event([&](vsr::Replica& protocol, MonotonicTime now) {
     protocol.set_min_view_after_loss(min_view);
-    // The next reconciliation updates both.
-    protocol.exclude_primaries_after_loss(excluded_primaries);
+    // The next reconciliation updates it.
     protocol.set_hint_outdated(replica.get_group() != kControlGroup);
     protocol.confirm_loss(now);
   });

@@ -60,8 +60,6 @@ struct DirectoryOptions {
   StorageOptions storage;
   // Holds the ShardWitness of each shard. It may be null.
   io::VolatileMemory* volatile_memory = nullptr;
-  // A process that keeps no witness, and whose members all voted, has just released the directory.
-  bool has_voting_predecessor = false;
   // A process that keeps a witness has just released the directory, so it has stayed mounted.
   bool has_witnessing_predecessor = false;
 };

@@ -31,8 +31,7 @@ Result<> consult_witness(io::Disk& disk, DataDirectory& directory, RecoveredShar
     return {};
   }
   shard.is_current = verdict.kind == WitnessVerdict::Kind::kCurrent;
-  const bool was_handed_over = directory.options.has_voting_predecessor && is_closed;
-  if (!was_handed_over) image.unproven_reason = verdict.reason;
+  image.unproven_reason = verdict.reason;
   for (RecoveredReplica& recovered : shard.replicas) {
     const ReplicaImage& replica = image.replicas.at(recovered.group);
     if (!replica.record) continue;
@@ -43,8 +42,7 @@ Result<> consult_witness(io::Disk& disk, DataDirectory& directory, RecoveredShar
                                 encode_freshness(state.identity.incarnation, /*is_attested=*/true);
     recovered.is_fresh =
         recovered.is_attested ||
-        (shard.is_current && witnessed.fresh_incarnation == state.identity.incarnation) ||
-        (was_handed_over && state.membership.contains(state.identity));
+        (shard.is_current && witnessed.fresh_incarnation == state.identity.incarnation);
     if (shard.is_current) recovered.known_commit = witnessed.commit;
   }
   return {};

@@ -178,10 +178,6 @@ class Replica {
   Offset compute_readable_end_offset() const { return find_readable_prefix().end_offset; }
   // A view that starts only because of confirm_loss has at least this number.
   void set_min_view_after_loss(View view) { min_view_after_loss_ = view; }
-  // Such a view has none of nodes as its primary, unless they include every member.
-  void exclude_primaries_after_loss(std::set<NodeId> nodes) {
-    excluded_primaries_ = std::move(nodes);
-  }
   // While true, the host's metadata can lack a later membership, and no confirmed restore proceeds.
   void set_hint_outdated(bool is_outdated) { is_hint_outdated_ = is_outdated; }
   // The primary starts a view change to a view above view that it leads too.
@@ -497,7 +493,6 @@ class Replica {
   std::optional<ReadablePrefix> readable_prefix_;
   RecoveryState recovery_;
   View min_view_after_loss_;
-  std::set<NodeId> excluded_primaries_;
   bool is_hint_outdated_ = false;
   // See verify_shorter_log.
   Op commit_at_new_nonces_;

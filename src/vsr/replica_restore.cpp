@@ -95,14 +95,7 @@ void Replica::replace_lost_member() {
 }
 
 // Returns the lowest view, from the current one on, that may start only because of confirm_loss.
-View Replica::find_view_after_loss() const {
-  const View min_view = std::max(view_.view, min_view_after_loss_);
-  for (std::uint32_t distance = 0; distance < membership_.members.size(); ++distance) {
-    if (!excluded_primaries_.contains(membership_.get_primary(min_view + distance).node))
-      return min_view + distance;
-  }
-  return min_view;
-}
+View Replica::find_view_after_loss() const { return std::max(view_.view, min_view_after_loss_); }
 
 // With an intact majority the next view loses nothing, and can have any number.
 bool Replica::awaits_min_view() const {

@@ -4,12 +4,7 @@
 #include "partition/command.h"
 
 namespace vrlog::node {
-namespace {
-
-// The highest format of the first release that derives a leader epoch from the view.
-constexpr FormatVersion kFirstSkippingVersion{7};
-
-}  // namespace
+namespace {}  // namespace
 
 View choose_view_after_loss(LeaderEpoch known_epoch, FormatVersion version, WallTime now) {
   LeaderEpoch epoch = known_epoch;
@@ -18,17 +13,6 @@ View choose_view_after_loss(LeaderEpoch known_epoch, FormatVersion version, Wall
     epoch = std::max(epoch, get_clock_epoch(now));
   // The margin covers the view changes that a restored control group has forgotten too.
   return View{static_cast<std::uint32_t>(epoch.value) + kLostEpochMargin};
-}
-
-std::set<NodeId> list_members_without_epoch_skip(const control::ClusterMetadata& metadata,
-                                                 const format::Membership& membership) {
-  std::set<NodeId> nodes;
-  for (const format::Member& member : membership.members) {
-    const control::NodeInfo* node = metadata.find_node(member.node);
-    if (node != nullptr && node->format_versions.max < kFirstSkippingVersion)
-      nodes.insert(member.node);
-  }
-  return nodes;
 }
 
 bool has_skipped_epochs(LeaderEpoch epoch, LeaderEpoch later_epoch) {

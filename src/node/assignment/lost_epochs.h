@@ -1,7 +1,5 @@
 #pragma once
 
-#include <set>
-
 #include "base/time.h"
 #include "control/metadata.h"
 #include "format/entry.h"
@@ -11,9 +9,6 @@ namespace vrlog::node {
 
 // known_epoch is the partition's highest leader epoch that this node knows, and version its format.
 View choose_view_after_loss(LeaderEpoch known_epoch, FormatVersion version, WallTime now);
-// Returns the members whose release would serve in such a view without raising the leader epoch.
-std::set<NodeId> list_members_without_epoch_skip(const control::ClusterMetadata& metadata,
-                                                 const format::Membership& membership);
 // Whether only a restore explains the distance from epoch to later_epoch.
 bool has_skipped_epochs(LeaderEpoch epoch, LeaderEpoch later_epoch);
 

@@ -88,12 +88,8 @@ void ReplicaFollower::confirm_restore(const replica::HostedReplica& replica) {
 
 void ReplicaFollower::run_periodic_tasks(replica::HostedReplica& replica) {
   if (replica.get_protocol().is_loss_confirmed() && owner_.is_process_registered()) {
-    replica.send_event([&](vsr::Replica& protocol, MonotonicTime /*now*/) {
-      protocol.set_hint_outdated(false);
-      if (!replica.get_machine().find_client_epoch()) return;
-      protocol.exclude_primaries_after_loss(
-          list_members_without_epoch_skip(get_metadata(), protocol.get_membership()));
-    });
+    replica.send_event(
+        [&](vsr::Replica& protocol, MonotonicTime /*now*/) { protocol.set_hint_outdated(false); });
   }
   update_reconciler(replica);
   owner_.check_producer_table(replica);

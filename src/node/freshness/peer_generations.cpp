@@ -25,12 +25,10 @@ Result<PeerGenerations> decode_report(const std::string& report) {
                                                PeerGenerations::kFirstVersion);
 }
 
-// Below format 4, the disk of a release before 1.3.0 looks like one that has lost the file. Only a
-// takeover from such a release proves that it was never written.
+// Below format 4, the disk of a release before 1.3.0 looks like one that has lost the file.
 bool should_have_file(const storage::DataDirectory& directory) {
   return directory.node.format_level >= PeerGenerations::kFirstVersion ||
-         (directory.options.support.versions.max >= PeerGenerations::kFirstVersion &&
-          !directory.options.has_voting_predecessor);
+         directory.options.support.versions.max >= PeerGenerations::kFirstVersion;
 }
 
 // A commit takes a message of a peer, which follows the write of the file.

@@ -5,6 +5,7 @@
 
 #include "base/function.h"
 #include "base/result.h"
+#include "format/features.h"
 #include "io/disk.h"
 #include "storage/segment/batch_view.h"
 #include "storage/segment/compact_batch.h"
@@ -32,8 +33,10 @@ inline constexpr SegmentLayout kMaxSegmentLayout = kBlockLayout;
 
 // Every build that supports this format version, or a later one, reads layout.
 constexpr FormatVersion get_first_reading_version(SegmentLayout layout) {
-  if (layout == kBlockLayout) return FormatVersion{5};
-  return FormatVersion(layout == kCompactLayout ? 2 : 0);
+  // Each layout is readable one format before the one that writes it.
+  if (layout == kBlockLayout) return get_first_version(Feature::kBlockLayout) - 1;
+  return layout == kCompactLayout ? get_first_version(Feature::kCompactLayout) - 1
+                                  : FormatVersion{};
 }
 
 // Returns kUnsupportedVersion, naming source, if this build cannot read layout.

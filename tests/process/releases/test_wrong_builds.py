@@ -53,6 +53,14 @@ def test_refusal_at_preflight_boot_and_join(start_release, format_version, wrong
     cluster.finish_and_verify()
 
 
+@pytest.mark.bug(5601)
+def test_this_build_leaves_nothing_after_a_refused_join(start_cluster):
+    cluster = start_cluster(3, "--binary", get_defective_build("unversioned-field"))
+    cluster.wipe_node(3)
+    for _ in range(20):
+        assert "fingerprint" in expect_refused_start(cluster, VRLOG, 3)
+
+
 def test_dev_refuses_a_release_before_the_support_window(start_cluster, tmp_path):
     binary = tmp_path / "vrlog-1.4.0"
     binary.write_text("""#!/bin/sh\necho '{"version": "1.4.0", "max_format_version": 6}'\n""")

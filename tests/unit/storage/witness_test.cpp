@@ -83,15 +83,5 @@ TEST_F(WitnessTest, ProvesNothingAfterAProcessWithoutAWitness) {
   }
 }
 
-TEST_F(WitnessTest, VotingPredecessorIsProofOnlyIfItClosedTheStore) {
-  options.has_voting_predecessor = true;
-  options.volatile_memory = nullptr;
-  restart_process();
-  EXPECT_FALSE(get_recovered(1).is_fresh);
-  close_store();
-  restart_process();
-  EXPECT_TRUE(get_recovered(1).is_fresh);
-}
-
 }  // namespace
 }  // namespace vrlog::storage
