@@ -55,6 +55,8 @@ enum class Feature : std::uint8_t {
   kPreviousLevel = 7,       // FormatState::previous_level
   kWalOverflow = 7,         // A WAL can continue in an overflow file.
 
+  kBatchCrcs = 8,        // A packed producer has the CRCs of its last batches.
+  kManyOrigins = 8,      // The replicated OriginTable has as many rows as a primary's copy.
   kVolumePositions = 8,  // NodeReport::volumes and WalWitness::volumes
   kTopicState = 8,       // TopicDefinition::state
 };
