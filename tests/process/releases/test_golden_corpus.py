@@ -67,7 +67,7 @@ def test_this_build_serves_the_golden_directory(tmp_path, version):
 def test_this_build_serves_the_cluster_of_each_other_release(tmp_path, release_version, version):
     with start_golden_cluster(tmp_path, VRLOG, CLUSTER_SIZE) as cluster:
         replace_directories(cluster, get_cluster_archive(release_version), cluster.directory)
-        cluster.run_dev("start")
+        cluster.run_dev("start", *cluster.node_ids)
         # The nodes detect that their files are copies.
         confirm_until_recovered(cluster)
         check_and_finalize(cluster, version)
