@@ -41,13 +41,6 @@ std::string format_field(const std::string& key, const Json& value) {
   return is_size ? format_bytes(value) : format_value(value);
 }
 
-std::string format_bytes(std::uint64_t size) {
-  constexpr std::array kUnits{"B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"};
-  const int index = static_cast<int>(std::bit_width(size | 1U) - 1) / 10;
-  return fmt::format("{:.{}f} {}", std::ldexp(size, -10 * index), index == 0 ? 0 : 1,
-                     kUnits.at(index));
-}
-
 std::string format_ranges(std::vector<std::int64_t> integers) {
   constexpr std::size_t kMaxTextSize = 40;
   std::ranges::sort(integers);

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/byte_size.h"
 #include "cli/command.h"
 
 namespace vrlog::cli {
@@ -25,9 +26,6 @@ std::string format_value(const Json& value);
 
 // Like format_value, but the value of a key that ends in "_bytes" is shown with a unit.
 std::string format_field(const std::string& key, const Json& value);
-
-// Returns a rounded size, such as "1.5 GiB".
-std::string format_bytes(std::uint64_t size);
 
 // Returns integers as sorted ranges, such as "1-3,7". A long result ends with a count of the rest.
 std::string format_ranges(std::vector<std::int64_t> integers);

@@ -27,9 +27,13 @@ Buffer encode_message(const Message& message, FormatVersion version) {
     return version < get_first_version(report.digest_state);
   };
   const ReportSet* reports = find_reports(message);
-  if (reports == nullptr || std::ranges::none_of(reports->groups, has_newer_state))
+  const bool has_newer_disks = reports != nullptr && !reports->node.disks.empty() &&
+                               !has_feature(version, Feature::kDiskReports);
+  if (reports == nullptr ||
+      (!has_newer_disks && std::ranges::none_of(reports->groups, has_newer_state)))
     return std::visit(encode_value, message);
   Message converted = message;
+  if (has_newer_disks) find_reports(converted)->node.disks.clear();
   for (GroupReport& report : find_reports(converted)->groups) {
     if (has_newer_state(report)) report.digest_state = DigestState::kPending;
   }

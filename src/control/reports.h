@@ -45,6 +45,29 @@ struct GroupReport {
   }
 };
 
+// One working data directory. The sizes are in bytes.
+struct DiskReport {
+  std::uint64_t total_size = 0;
+  std::uint64_t available_size = 0;
+  // With less available the disk is nearly full, and stores no copy for a move or a rebuild.
+  std::uint64_t reserved_size = 0;
+  // The time until it refuses appends at its recent rate. Absent unless it is filling.
+  std::optional<std::uint32_t> seconds_until_full;
+
+  bool operator==(const DiskReport&) const = default;
+
+  std::uint64_t get_usable_size() const {
+    return available_size - std::min(available_size, reserved_size);
+  }
+
+  static void visit_fields(auto& self, auto& field) {
+    field("total_size", self.total_size);
+    field("available_size", self.available_size);
+    field("reserved_size", self.reserved_size);
+    field("seconds_until_full", self.seconds_until_full);
+  }
+};
+
 struct NodeReport {
   // ShardStore::get_wal_position() of each shard. The values may be stale.
   std::vector<std::uint64_t> wal_positions;
@@ -58,6 +81,8 @@ struct NodeReport {
   // The recent load, for the status page. Both are 0 when there was no append.
   std::uint32_t records_per_second = 0;
   std::uint32_t append_p99_us = 0;
+  // Empty below Feature::kDiskReports, and until the node has measured its disks.
+  std::vector<DiskReport> disks;
 
   bool operator==(const NodeReport&) const = default;
 
@@ -69,6 +94,7 @@ struct NodeReport {
     field("is_disk_full", self.is_disk_full);
     field("records_per_second", self.records_per_second);
     field("append_p99_us", self.append_p99_us);
+    field("disks", self.disks, Feature::kDiskReports);
   }
 };
 

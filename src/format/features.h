@@ -55,6 +55,8 @@ enum class Feature : std::uint8_t {
   kPendingInSync = 7,       // DigestState::kPendingInSync
   kPreviousLevel = 7,       // FormatState::previous_level
   kWalOverflow = 7,         // A WAL can continue in an overflow file.
+
+  kDiskReports = 8,  // NodeReport::disks
 };
 
 constexpr FormatVersion get_first_version(Feature feature) {

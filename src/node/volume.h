@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/function.h"
+#include "control/reports.h"
 #include "io/disk.h"
 
 namespace vrlog::node {
@@ -16,6 +17,8 @@ struct VolumeStatus {
   // A shard is moving a replica to it.
   bool is_move_target = false;
   io::DiskSpace space;
+  // Absent until the volume has been measured, and after its failure.
+  std::optional<control::DiskReport> report;
   std::int64_t replica_count = 0;
 };
 

@@ -10,7 +10,22 @@ namespace {
 // Longer than the delay of any writer between two attempts.
 constexpr Duration kFailureLifetime = 900ms;
 
+// The margin holds the reserve of each shard, and once more the part that a full disk releases.
+std::uint64_t add_margin(std::uint64_t minimum, std::uint64_t reserve, std::uint32_t shard_count) {
+  return minimum + (minimum / 8) + (2 * reserve * shard_count);
+}
+
+// Returns the available bytes that end a shortage.
+std::uint64_t get_recovery_threshold(const StorageOptions& options, std::uint32_t shard_count) {
+  return add_margin(options.min_available_bytes,
+                    options.reserve_file_size - (options.kept_reserve_size / 2), shard_count);
+}
+
 }  // namespace
+
+std::uint64_t get_nearly_full_threshold(const StorageOptions& options, std::uint32_t shard_count) {
+  return 2 * get_recovery_threshold(options, shard_count);
+}
 
 struct SpaceMonitor::PollJob {
   std::string path;
@@ -46,19 +61,17 @@ struct SpaceMonitor::PollJob {
     return {.shortage = filled.error().message};
   }
 
-  // The margin holds the reserve of each shard, and once more the part that a full disk releases.
   std::string describe_shortage(const io::DiskSpace& space, bool has_margin) const {
-    const auto add_margin = [&](std::uint64_t minimum, std::uint64_t reserve) {
-      return has_margin ? minimum + (minimum / 8) + (2 * reserve * shard_count) : minimum;
-    };
-    const std::uint64_t min_bytes = add_margin(
-        options.min_available_bytes, options.reserve_file_size - (options.kept_reserve_size / 2));
+    const std::uint64_t min_bytes =
+        has_margin ? get_recovery_threshold(options, shard_count) : options.min_available_bytes;
     if (space.available_bytes < min_bytes) {
       return fmt::format("fewer than {} bytes are available (min_free_space={})", min_bytes,
                          options.min_available_bytes);
     }
     const std::uint64_t reserved_count = get_reserved_inode_count(space);
-    const std::uint64_t min_inodes = add_margin(8 * reserved_count, reserved_count);
+    const std::uint64_t min_inodes =
+        has_margin ? add_margin(8 * reserved_count, reserved_count, shard_count)
+                   : 8 * reserved_count;
     if (space.available_inodes < min_inodes)
       return fmt::format("fewer than {} inodes are available", min_inodes);
     return {};

@@ -5,6 +5,9 @@
 
 namespace vrlog::storage {
 
+// Returns the available bytes below which a disk is nearly full.
+std::uint64_t get_nearly_full_threshold(const StorageOptions& options, std::uint32_t shard_count);
+
 // Polls the available bytes and inodes of a shard's disk. It releases the shard's reserve when the
 // disk becomes full, and the disk stays full until the reserve has been restored.
 class SpaceMonitor {

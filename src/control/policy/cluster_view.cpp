@@ -100,11 +100,18 @@ void ClusterView::merge_group_report(NodeId node, const GroupReport& report) {
       metadata_.is_displaced(report.group, report.membership))
     return;
   std::shared_ptr<const GroupObservation>& observation = groups_[report.group];
+  RateMeter append_meter = observation ? observation->append_meter : RateMeter(now);
   if (observation) {
     if (report.leader_epoch < observation->leader_epoch) return;
+    // The files of two primaries can differ in size.
+    if (report.leader_epoch == observation->leader_epoch &&
+        report.stored_size > observation->stored_size)
+      append_meter.add_amount(static_cast<double>(report.stored_size - observation->stored_size),
+                              now);
     nodes_[observation->leader].led_groups.erase(report.group);
   }
-  observation = std::make_shared<const GroupObservation>(GroupObservation{report, node});
+  observation =
+      std::make_shared<const GroupObservation>(GroupObservation{report, node, append_meter});
   nodes_[node].led_groups.insert(report.group);
   if (report.digest_state == DigestState::kMismatched) {
     mismatched_groups_.insert(report.group);

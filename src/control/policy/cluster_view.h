@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "base/rate_meter.h"
 #include "control/leader_table.h"
 #include "control/metadata.h"
 #include "control/options.h"
@@ -34,6 +35,8 @@ struct NodeObservation {
 // The report of the highest leader epoch. Its sender may have stopped leading.
 struct GroupObservation : GroupReport {
   NodeId leader;
+  // Of the increases of stored_size.
+  RateMeter append_meter;
 };
 
 struct PermitRequest {
@@ -42,6 +45,14 @@ struct PermitRequest {
   std::string build_id;
   // `upgrade pause` stops such a request even if it is a rollback.
   bool precedes_pause = false;
+};
+
+// Replicas that no node has the space for.
+struct SpaceShortfall {
+  std::size_t replica_count = 0;
+  std::uint64_t size = 0;
+  // The most urgent of their groups.
+  GroupId first_group;
 };
 
 struct Move {
@@ -123,6 +134,8 @@ class ClusterView {
   const LeaderTable* leaders = nullptr;
   // The moves of the running rebalance that have not started. A new primary plans them again.
   std::optional<std::vector<Move>> pending_moves;
+  // As of the last call of repair_assignments.
+  SpaceShortfall repair_shortfall;
 
  private:
   void append_delta(MetadataDelta delta);

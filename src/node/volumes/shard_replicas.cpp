@@ -98,6 +98,9 @@ void ShardReplicas::publish_status(Part& part) const {
     if (dependencies_.shard_index != 0) return;
     status.is_full = store.is_disk_full();
     status.space = store.get_disk_space();
+    status.report = part.disk_meter.make_report(status.space, dependencies_.options.storage,
+                                                dependencies_.shard_count,
+                                                dependencies_.loop.get_monotonic_time());
   });
 }
 

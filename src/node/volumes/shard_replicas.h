@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/volumes/disk_meter.h"
 #include "node/volumes/volume_balancer.h"
 #include "replica/lifecycle/replica_set.h"
 #include "replica/lifecycle/standby_replicas.h"
@@ -92,6 +93,7 @@ class ShardReplicas {
     std::optional<Scrubber> scrubber;
     // This shard's share of VolumeStatus::replica_count.
     std::int64_t published_replica_count = 0;
+    DiskMeter disk_meter;
     // For how many ticks one write has been incomplete.
     std::int64_t stalled_tick_count = 0;
     // In how many of those ticks a volume has worked.
