@@ -1,16 +1,19 @@
 #include "control/policy/placement.h"
 
-#include "control/policy/layout.h"
+#include <cmath>
+
+#include "control/policy/primary_balancer.h"
 
 namespace vrlog::control {
 namespace {
 
-// Assigns the ring's nodes in passes, each of which gives every node one more replica.
+// Assigns the ring's nodes in passes, each of which gives a node as many replicas as its weight.
 class NodeQueue {
  public:
   NodeQueue(const Layout& layout, std::size_t origin) : layout_(layout), origin_(origin) {
     for (std::size_t index = 0; index < layout.ring.size(); ++index) {
-      insert_node({.replica_count = layout.ring[index].groups.size(), .ring_index = index});
+      initial_counts_.push_back(layout.ring[index].groups.size());
+      insert_node({.ring_index = index});
     }
   }
 
@@ -29,8 +32,7 @@ class NodeQueue {
       queue_.erase(next);
     }
     for (Position position : taken) {
-      ++position.pass;
-      ++position.replica_count;
+      ++position.added_count;
       insert_node(position);
     }
     return targets;
@@ -38,10 +40,12 @@ class NodeQueue {
 
  private:
   struct Position {
-    std::size_t pass = 0;
-    std::size_t replica_count = 0;
+    double pass = 0;
+    // The node's replicas in all topics, divided by its weight.
+    double load = 0;
     std::size_t order = 0;
     std::size_t ring_index = 0;
+    std::size_t added_count = 0;
 
     auto operator<=>(const Position&) const = default;
   };
@@ -50,13 +54,18 @@ class NodeQueue {
   // peers, which would take over all its load and be the only sources for its rebuild.
   void insert_node(Position position) {
     constexpr std::array<std::size_t, 7> kRotations{0, 1, 0, 2, 4, 3, 2};
-    const std::size_t rotation = kRotations[position.replica_count % kRotations.size()];
+    const std::size_t replica_count = initial_counts_[position.ring_index] + position.added_count;
+    const double weight = layout_.ring[position.ring_index].weight;
+    position.pass = (static_cast<double>(position.added_count) + 0.5) / weight;
+    position.load = static_cast<double>(replica_count) / weight;
+    const std::size_t rotation = kRotations[replica_count % kRotations.size()];
     position.order = (position.ring_index + origin_ + rotation) % layout_.ring.size();
     queue_.insert(position);
   }
 
   const Layout& layout_;
   std::size_t origin_;
+  std::vector<std::size_t> initial_counts_;
   std::set<Position> queue_;
 };
 
@@ -76,7 +85,7 @@ void add_groups(Layout& layout, GroupId first_group, std::uint32_t partition_cou
     layout.groups.push_back({.id = group});
     layout.set_targets(layout.groups.size() - 1, std::move(targets));
   }
-  layout.balance_primaries(first_group_index);
+  balance_primaries(layout, first_group_index);
 }
 
 // Returns 0 if replicas and primaries are both within one of even.
@@ -84,7 +93,7 @@ std::size_t compute_imbalance(const Layout& layout) {
   std::set<std::size_t> replica_counts;
   std::set<std::size_t> primary_counts;
   for (const Layout::Node& node : layout.ring) {
-    replica_counts.insert(node.groups.size());
+    replica_counts.insert(std::lround(static_cast<double>(node.groups.size()) / node.weight));
     primary_counts.insert(std::ranges::count(node.groups, node.id, [&](std::size_t group) {
       return layout.groups[group].targets.front();
     }));

@@ -16,6 +16,7 @@ Assignment make_founding_assignment(const ClusterMetadata& metadata, GroupId gro
 
 // Places the partitions that topic lacks below partition_count. It uses as many racks as possible
 // for each, and evens out replicas and primaries, first within the topic and then in total.
+// A node with larger disks gets more replicas.
 Result<std::map<GroupId, Assignment>> place_partitions(const ClusterView& view,
                                                        const TopicDefinition& topic,
                                                        std::uint32_t partition_count);

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cmath>
+
+#include "control/policy/layout.h"
+
+namespace vrlog::control {
+
+// The range of Layout::Node::stored_size in which each node's disks are neither nearly full nor
+// much fuller or emptier than the mean. Nodes are indexes into the ring, and sizes are in bytes.
+class DiskTargets {
+ public:
+  explicit DiskTargets(const Layout& layout);
+
+  // Returns how far node is above its range. It is negative for a node below its range.
+  double get_excess(std::size_t node) const { return get_excess(node, 0); }
+  // Orders the nodes from the emptiest to the fullest.
+  std::pair<double, double> get_pressure(std::size_t node) const;
+  // Positive if a move of size bytes brings the two nodes closer to their ranges.
+  double get_gain(std::size_t source, std::size_t sink, double size) const;
+
+ private:
+  struct Target {
+    double min_size = -HUGE_VAL;
+    double max_size = HUGE_VAL;
+    // What the disks hold beside stored_size.
+    double other_size = 0;
+    double total_size = 1;
+  };
+
+  double get_excess(std::size_t node, double added_size) const;
+
+  const Layout& layout_;
+  std::vector<Target> targets_;
+};
+
+}  // namespace vrlog::control
