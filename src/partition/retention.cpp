@@ -14,16 +14,29 @@ std::int64_t get_time_granularity_ms(const TopicConfig& config, std::int64_t max
   return std::min(std::max<std::int64_t>(config.retention_ms / 16, 1000), max_ms);
 }
 
-Offset find_retention_start(const LogState& log, const TopicConfig& config, LogTime now) {
+std::int64_t get_size_granularity(const TopicConfig& config) {
+  constexpr std::int64_t kMinGranularity = std::int64_t{1} << 20U;
+  return std::max(config.retention_bytes / 4, kMinGranularity);
+}
+
+Offset find_retention_start(const LogState& log, const TopicConfig& config, LogTime now,
+                            CutFinder find_cut) {
   Offset start = log.start_offset;
   std::int64_t excess_size = -1;
   if (config.retention_bytes >= 0) {
     excess_size = static_cast<std::int64_t>(log.get_retained_size()) - config.retention_bytes;
   }
   for (const RetentionSpan& span : log.spans) {
-    excess_size -= static_cast<std::int64_t>(span.size);
     const bool is_old = config.retention_ms >= 0 && now - span.last_time > config.retention_ms;
-    if (!is_old && excess_size < 0) break;
+    if (!is_old && std::cmp_less(excess_size, span.size)) {
+      if (excess_size <= get_size_granularity(config)) break;
+      return std::max(
+          start, find_cut({.range = {start, span.end_offset},
+                           .size = span.size,
+                           .kept_size = span.size - excess_size,
+                           .tolerance = static_cast<std::uint64_t>(get_size_granularity(config))}));
+    }
+    excess_size -= static_cast<std::int64_t>(span.size);
     start = span.end_offset;
   }
   return start;
@@ -32,9 +45,8 @@ Offset find_retention_start(const LogState& log, const TopicConfig& config, LogT
 }  // namespace
 
 std::uint64_t get_max_segment_size(const TopicConfig& config) {
-  constexpr std::int64_t kMinDerivedSize = std::int64_t{1} << 20U;
   if (config.retention_bytes < 0) return config.segment_bytes;
-  return std::min(config.segment_bytes, std::max(config.retention_bytes / 4, kMinDerivedSize));
+  return std::min(config.segment_bytes, get_size_granularity(config));
 }
 
 std::int64_t get_max_segment_age_ms(const TopicConfig& config) {
@@ -42,12 +54,12 @@ std::int64_t get_max_segment_age_ms(const TopicConfig& config) {
 }
 
 std::optional<ExpireCommand> plan_expiry(const PartitionState& state, const TopicConfig& config,
-                                         LogTime now) {
+                                         LogTime now, CutFinder find_cut) {
   if (state.log.spans.empty() && state.producers.is_empty()) return std::nullopt;
   const bool is_half_full = state.producers.is_half_full();
   const ExpireCommand command{
       .log_time = now,
-      .start_offset = find_retention_start(state.log, config, now),
+      .start_offset = find_retention_start(state.log, config, now, find_cut),
       .min_producer_time = now - (is_half_full ? kShortProducerLifetimeMs : kProducerLifetimeMs)};
   // The periodic command also commits the log time of an idle partition. The next primary loses
   // only the time since the last one.
@@ -62,11 +74,16 @@ std::optional<ExpireCommand> plan_expiry(const PartitionState& state, const Topi
 
 PreviewRetentionReply preview_retention(const LogState& log, const PreviewRetentionRequest& request,
                                         LogTime now) {
+  std::uint64_t cut_size = 0;
+  const auto estimate_cut = [&](const OversizedSpan& span) {
+    cut_size = span.size - span.kept_size;
+    return span.range.start + (span.range.end - span.range.start - span.estimate_kept_count());
+  };
   const Offset start = find_retention_start(
       log, {.retention_ms = request.retention_ms, .retention_bytes = request.retention_bytes},
-      now + request.delay_ms);
+      now + request.delay_ms, estimate_cut);
   PreviewRetentionReply reply{.record_count =
-                                  std::max<std::int64_t>(start - log.get_low_watermark(), 0)};
+                                  std::max<std::int64_t>(start - log.get_low_watermark(), 0), .size = cut_size};
   for (const RetentionSpan& span : log.spans)
     reply.size += span.end_offset <= start ? span.size : 0;
   return reply;

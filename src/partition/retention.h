@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
+#include <cmath>
 #include <optional>
 
 #include "partition/partition_state.h"
@@ -12,6 +15,27 @@ namespace vrlog::partition {
 // How long an idle producer is remembered, unless the producer table is half full.
 inline constexpr std::int64_t kProducerLifetimeMs = kMillisecondsPerDay;
 
+// The oldest retained span, if it exceeds retention_bytes by more than any segment that was written
+// under that limit could. Such a span expires in part.
+struct OversizedSpan {
+  vsr::OffsetRange range;
+  // The size of the span when it was whole.
+  std::uint64_t size = 0;
+  // The bytes at its end that the limit keeps.
+  std::uint64_t kept_size = 0;
+  // The excess that is not worth a cut.
+  std::uint64_t tolerance = 0;
+
+  // Assumes that all records have one size.
+  std::int64_t estimate_kept_count() const {
+    return std::llround(std::ceil(static_cast<double>(range.end - range.start) *
+                                  static_cast<double>(kept_size) / static_cast<double>(size)));
+  }
+};
+
+// Returns the offset, at least the log's start, below which the records of a span may expire.
+using CutFinder = absl::FunctionRef<Offset(const OversizedSpan&)>;
+
 // A small retention_bytes lowers it, because retention deletes whole segments.
 std::uint64_t get_max_segment_size(const TopicConfig& config);
 
@@ -20,8 +44,9 @@ std::int64_t get_max_segment_age_ms(const TopicConfig& config);
 
 // Returns the command that the primary should propose at now, if any.
 std::optional<ExpireCommand> plan_expiry(const PartitionState& state, const TopicConfig& config,
-                                         LogTime now);
+                                         LogTime now, CutFinder find_cut);
 
+// The figures of an OversizedSpan are estimates.
 PreviewRetentionReply preview_retention(const LogState& log, const PreviewRetentionRequest& request,
                                         LogTime now);
 

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "storage/segment/segment_retention.h"
+
+namespace vrlog::storage {
+
+// Frees the expired prefix of a log's first segment: it copies the retained batches to a new
+// segment that begins at the start, and deletes the old one. A shard copies one segment at a time.
+//
+// Invariant: a boot removes a segment that the checkpoint does not list, so every checkpoint from
+// the one that starts a trim lists the new base offset.
+class SegmentTrimmer {
+ public:
+  SegmentTrimmer(const SegmentParts& parts, SegmentRetention& retention)
+      : parts_(parts), retention_(retention) {}
+
+  // Call it when a checkpoint with this start has become durable. It trims if the prefix takes more
+  // than min_size bytes, and repeats a failed attempt until the start changes.
+  void schedule_trim(Offset start, std::uint64_t min_size);
+  // Returns the base offset of the segment that a trim may be creating.
+  std::optional<Offset> find_new_base_offset() const;
+  void stop_trimming() { is_stopped_ = true; }
+
+ private:
+  struct Trim;
+
+  // Whether the log still begins at the trim's start, in the file that it copies.
+  bool is_current() const;
+  void start_timer(Duration delay);
+  void start_attempt();
+  void open_copy(std::uint64_t prefix_size);
+  void copy_batches();
+  void replace_segment();
+  // Returns a callback that runs on_success, or ends the attempt.
+  Function<void(const Result<>&)> make_step(Task on_success);
+  void end_attempt(bool should_retry);
+
+  const SegmentParts& parts_;
+  SegmentRetention& retention_;
+  std::shared_ptr<Trim> trim_;
+  std::unique_ptr<io::Timer> timer_;
+  // The arguments of the last call of schedule_trim that found no trim running.
+  std::pair<Offset, std::uint64_t> last_request_;
+  // A checkpoint that became durable during a trim.
+  std::optional<std::pair<Offset, std::uint64_t>> next_request_;
+  bool is_stopped_ = false;
+};
+
+}  // namespace vrlog::storage
