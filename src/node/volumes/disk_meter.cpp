@@ -4,7 +4,7 @@
 
 namespace vrlog::node {
 
-std::optional<control::DiskReport> DiskMeter::make_report(const io::DiskSpace& space,
+std::optional<DiskReport> DiskMeter::make_report(const io::DiskSpace& space,
                                                           const storage::StorageOptions& options,
                                                           std::uint32_t shard_count,
                                                           MonotonicTime now) {
@@ -20,7 +20,7 @@ std::optional<control::DiskReport> DiskMeter::make_report(const io::DiskSpace& s
         static_cast<double>(previous.available_bytes) - static_cast<double>(space.available_bytes),
         now);
   }
-  control::DiskReport report{
+  DiskReport report{
       .total_size = space.total_bytes,
       .available_size = std::min(space.available_bytes, space.total_bytes),
       .reserved_size = storage::get_nearly_full_threshold(options, shard_count)};

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/rate_meter.h"
-#include "control/reports.h"
+#include "base/disk_report.h"
 #include "io/disk.h"
 #include "storage/options.h"
 
@@ -14,7 +14,7 @@ class DiskMeter {
   static constexpr Duration kMinObservation = 10min;
 
   // Records space as a sample. Returns nothing if the disk could not be measured.
-  std::optional<control::DiskReport> make_report(const io::DiskSpace& space,
+  std::optional<DiskReport> make_report(const io::DiskSpace& space,
                                                  const storage::StorageOptions& options,
                                                  std::uint32_t shard_count, MonotonicTime now);
 

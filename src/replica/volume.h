@@ -4,10 +4,10 @@
 #include <string>
 
 #include "base/function.h"
-#include "control/reports.h"
+#include "base/disk_report.h"
 #include "io/disk.h"
 
-namespace vrlog::node {
+namespace vrlog::replica {
 
 struct VolumeStatus {
   std::string path;
@@ -18,7 +18,7 @@ struct VolumeStatus {
   bool is_move_target = false;
   io::DiskSpace space;
   // Absent until the volume has been measured, and after its failure.
-  std::optional<control::DiskReport> report;
+  std::optional<DiskReport> report;
   std::int64_t replica_count = 0;
 };
 
@@ -50,4 +50,4 @@ class Volume {
   VolumeStatus status_;
 };
 
-}  // namespace vrlog::node
+}  // namespace vrlog::replica
