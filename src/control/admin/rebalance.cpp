@@ -41,8 +41,12 @@ Result<Json> get_rebalance_plan(ClusterView& view, const Arguments& /*arguments*
 
 Result<Json> start_rebalance(ClusterView& view, const Arguments& arguments) {
   const std::uint64_t rate = TRY(arguments.get_value("bytes_per_second", kDefaultRebalanceRate));
-  view.pending_moves = plan_rebalance(view);
   view.change_metadata({.rebalance = RebalanceState{.is_running = true, .bytes_per_second = rate}});
+  if (view.defers_planning) {
+    view.pending_moves.reset();
+    return Json::object();
+  }
+  view.pending_moves = std::make_shared<const std::vector<Move>>(plan_rebalance(view));
   return make_plan_json(view, *view.pending_moves);
 }
 
@@ -50,7 +54,9 @@ Result<Json> get_rebalance_status(ClusterView& view, const Arguments& /*argument
   const RebalanceState& state = view.get_metadata().rebalance;
   std::size_t pending_count = 0;
   std::uint64_t pending_size = 0;
-  for (const Move& move : view.pending_moves.value_or(std::vector<Move>())) {
+  for (const Move& move : view.pending_moves ? std::span(*view.pending_moves) : std::span<const Move>()) {
+    const Assignment* assignment = view.get_metadata().find_assignment(move.group);
+    if (assignment == nullptr || assignment->target_nodes != move.old_targets) continue;
     const std::size_t copy_count = list_added_nodes(move).size();
     pending_count += copy_count;
     pending_size += copy_count * view.get_stored_size(move.group);

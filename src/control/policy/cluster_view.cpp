@@ -147,6 +147,34 @@ std::uint64_t ClusterView::get_stored_size(GroupId group) const {
   return report == nullptr ? 0 : report->stored_size;
 }
 
+ClusterView ClusterView::copy_without_groups() {
+  auto omitted = std::tuple(std::exchange(changes_, {}), std::exchange(nodes_, {}),
+                            std::exchange(groups_, {}), std::exchange(groups_by_node_, {}));
+  ClusterView copy = *this;
+  std::tie(changes_, nodes_, groups_, groups_by_node_) = std::move(omitted);
+  for (auto& [node, observation] : nodes_) {
+    std::set<GroupId> led_groups = std::exchange(observation.led_groups, {});
+    copy.nodes_.emplace_hint(copy.nodes_.end(), node, observation);
+    observation.led_groups = std::move(led_groups);
+  }
+  return copy;
+}
+
+void ClusterView::copy_group_report(const ClusterView& source, GroupId group) {
+  const auto found = source.groups_.find(group);
+  if (found == source.groups_.end()) return;
+  groups_.insert(*found);
+  const NodeId leader = found->second->leader;
+  if (source.get_observation(leader).led_groups.contains(group))
+    nodes_[leader].led_groups.insert(group);
+}
+
+std::size_t ClusterView::count_groups() const {
+  std::size_t group_count = 0;
+  for (const auto& [id, topic] : metadata_.topics) group_count += topic->partitions.size();
+  return group_count;
+}
+
 std::vector<std::shared_ptr<const NodeInfo>> ClusterView::list_nodes() const {
   std::vector<std::shared_ptr<const NodeInfo>> nodes;
   for (const auto& [id, node] : metadata_.nodes) {

@@ -105,6 +105,14 @@ class ClusterView {
   const GroupObservation* find_serving_report(GroupId group) const;
   std::uint64_t get_stored_size(GroupId group) const;
 
+  // Returns a copy that has neither uncommitted changes nor reports of groups. It takes no time for
+  // each group, and leaves this view as it was.
+  ClusterView copy_without_groups();
+  // Adds the report that source has of group to such a copy.
+  void copy_group_report(const ClusterView& source, GroupId group);
+  void reserve_group_reports(std::size_t group_count) { groups_.reserve(group_count); }
+  std::size_t count_groups() const;
+
   // Returns the nodes that are not decommissioned.
   std::vector<std::shared_ptr<const NodeInfo>> list_nodes() const;
   // Returns the groups that have node as a member or target, until the next change of assignments.
@@ -133,8 +141,11 @@ class ClusterView {
   // Also has the leaders that this node knew before it became the primary. May be null.
   const LeaderTable* leaders = nullptr;
   // The moves of the running rebalance that have not started. A new primary plans them again.
-  std::optional<std::vector<Move>> pending_moves;
-  // As of the last call of repair_assignments.
+  // It also has those that the last step started. Null until they are planned.
+  std::shared_ptr<const std::vector<Move>> pending_moves;
+  // If true, `rebalance.start` leaves the plan to the next step, which runs off the event loop.
+  bool defers_planning = false;
+  // As of the last repair plan.
   SpaceShortfall repair_shortfall;
 
  private:

@@ -6,6 +6,73 @@
 #include "control/policy/replica_balancer.h"
 
 namespace vrlog::control {
+namespace {
+
+// Bounds the time for which applying one step occupies the event loop.
+constexpr std::size_t kMaxStartedMoveCount = 256;
+
+enum class Admission : std::uint8_t { kStart, kWait, kDrop };
+
+// Decides which planned moves start, given those in flight and those that it has admitted.
+class MoveScheduler {
+ public:
+  explicit MoveScheduler(const ClusterView& view) : view_(view) {
+    metadata_.for_each_group([&](GroupId /*group*/, const Assignment& assignment) {
+      for (const NodeId node : assignment.target_nodes) {
+        if (!assignment.is_sealed && assignment.membership.find_member(node) == nullptr)
+          ++learner_counts_[node];
+      }
+    });
+  }
+
+  bool has_learners() const { return !learner_counts_.empty(); }
+
+  bool is_outdated(const Move& move) const {
+    const Assignment* assignment = metadata_.find_assignment(move.group);
+    const auto is_retired = [&](NodeId node) {
+      return metadata_.find_node(node)->state != NodeState::kActive ||
+             (view_.is_down(node) && view_.now - view_.get_observation(node).liveness_change_time >=
+                                         view_.options.rereplication_delay);
+    };
+    return assignment == nullptr || assignment->is_sealed ||
+           assignment->target_nodes != move.old_targets ||
+           std::ranges::any_of(list_added_nodes(move), is_retired);
+  }
+
+  Admission admit_move(const Move& move) {
+    const std::vector<NodeId> added_nodes = list_added_nodes(move);
+    const auto is_busy = [&](NodeId node) {
+      return !view_.is_up(node) || count_learners(node) >= view_.options.max_moves_per_node;
+    };
+    if (metadata_.find_assignment(move.group)->is_moving() ||
+        std::ranges::any_of(added_nodes, is_busy) || !find_move_blocker(view_, move).empty())
+      return Admission::kWait;
+    const ReplicaDemand demand = estimate_demand(view_, move.group);
+    for (const NodeId node : added_nodes) {
+      if (!capacities_.contains(node)) capacities_[node] = measure_capacity(view_, node);
+      // The copies in flight count twice in part, so the move may still fit after them.
+      if (!capacities_[node].can_store(demand))
+        return count_learners(node) == 0 ? Admission::kDrop : Admission::kWait;
+    }
+    for (const NodeId node : added_nodes) {
+      ++learner_counts_[node];
+      capacities_[node].add_copies(demand);
+    }
+    return Admission::kStart;
+  }
+
+ private:
+  std::uint32_t count_learners(NodeId node) const {
+    return learner_counts_.contains(node) ? learner_counts_.at(node) : 0;
+  }
+
+  const ClusterView& view_;
+  const ClusterMetadata& metadata_ = view_.get_metadata();
+  std::map<NodeId, std::uint32_t> learner_counts_;
+  std::map<NodeId, NodeCapacity> capacities_;
+};
+
+}  // namespace
 
 std::vector<Move> plan_rebalance(const ClusterView& view) {
   std::vector<Move> moves;
@@ -30,64 +97,38 @@ std::vector<NodeId> list_added_nodes(const Move& move) {
   return nodes;
 }
 
-void advance_rebalance(ClusterView& view) {
-  const ClusterMetadata& metadata = view.get_metadata();
-  const bool is_running = metadata.rebalance.is_running;
-  if (!is_running && metadata.rebalance.bytes_per_second == 0) return;
-  std::map<NodeId, std::uint32_t> learner_counts;
-  metadata.for_each_group([&](GroupId /*group*/, const Assignment& assignment) {
-    for (const NodeId node : assignment.target_nodes) {
-      if (!assignment.is_sealed && assignment.membership.find_member(node) == nullptr)
-        ++learner_counts[node];
-    }
+bool has_rebalance(const ClusterMetadata& metadata) {
+  return metadata.rebalance.is_running || metadata.rebalance.bytes_per_second > 0;
+}
+
+RebalanceStep plan_rebalance_step(const ClusterView& view) {
+  if (!has_rebalance(view.get_metadata())) return {.pending_moves = view.pending_moves};
+  MoveScheduler scheduler(view);
+  // After a pause, the limit stays until the moves that had started are finished.
+  if (!view.get_metadata().rebalance.is_running)
+    return {.pending_moves = view.pending_moves, .is_finished = !scheduler.has_learners()};
+  std::vector<Move> pending_moves =
+      view.pending_moves ? *view.pending_moves : plan_rebalance(view);
+  RebalanceStep step;
+  std::erase_if(pending_moves, [&](const Move& move) {
+    if (scheduler.is_outdated(move)) return true;
+    if (step.moves.size() == kMaxStartedMoveCount) return false;
+    const Admission admission = scheduler.admit_move(move);
+    if (admission == Admission::kStart) step.moves.push_back(move);
+    return admission == Admission::kDrop;
   });
-  if (!is_running) {
-    // After a pause, the limit stays until the moves that had started are finished.
-    if (learner_counts.empty()) view.change_metadata({.rebalance = RebalanceState{}});
-    return;
-  }
-  if (!view.pending_moves) view.pending_moves = plan_rebalance(view);
-  if (view.pending_moves->empty() && learner_counts.empty()) {
-    log_info("event=rebalance_finished");
-    view.pending_moves.reset();
-    view.change_metadata({.rebalance = RebalanceState{}});
-    return;
-  }
-  std::vector<Move> started_moves;
-  std::map<NodeId, NodeCapacity> capacities;
-  std::erase_if(*view.pending_moves, [&](const Move& move) {
-    const Assignment* assignment = metadata.find_assignment(move.group);
-    const std::vector<NodeId> added_nodes = list_added_nodes(move);
-    const auto is_retired = [&](NodeId node) {
-      return metadata.find_node(node)->state != NodeState::kActive ||
-             (view.is_down(node) && view.now - view.get_observation(node).liveness_change_time >=
-                                        view.options.rereplication_delay);
-    };
-    if (assignment == nullptr || assignment->is_sealed ||
-        assignment->target_nodes != move.old_targets ||
-        std::ranges::any_of(added_nodes, is_retired)) {
-      return true;
-    }
-    const auto is_busy = [&](NodeId node) {
-      return !view.is_up(node) || learner_counts[node] >= view.options.max_moves_per_node;
-    };
-    if (assignment->is_moving() || std::ranges::any_of(added_nodes, is_busy) ||
-        !find_move_blocker(view, move).empty())
-      return false;
-    const ReplicaDemand demand = estimate_demand(view, move.group);
-    for (const NodeId node : added_nodes) {
-      if (!capacities.contains(node)) capacities[node] = measure_capacity(view, node);
-      // The copies in flight count twice in part, so the move may still fit after them.
-      if (!capacities[node].can_store(demand)) return learner_counts[node] == 0;
-    }
-    for (const NodeId node : added_nodes) {
-      ++learner_counts[node];
-      capacities[node].add_copies(demand);
-    }
-    started_moves.push_back(move);
-    return true;
-  });
-  view.change_targets(started_moves);
+  step.is_finished = pending_moves.empty() && !scheduler.has_learners();
+  if (!step.is_finished)
+    step.pending_moves = std::make_shared<const std::vector<Move>>(std::move(pending_moves));
+  return step;
+}
+
+void apply_rebalance_step(ClusterView& view, const RebalanceStep& step) {
+  view.pending_moves = step.pending_moves;
+  view.change_targets(step.moves);
+  if (!step.is_finished) return;
+  if (view.get_metadata().rebalance.is_running) log_info("event=rebalance_finished");
+  view.change_metadata({.rebalance = RebalanceState{}});
 }
 
 }  // namespace vrlog::control

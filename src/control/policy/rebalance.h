@@ -11,7 +11,19 @@ std::vector<Move> plan_rebalance(const ClusterView& view);
 // Returns the new targets that are not old ones. Each of them copies the group.
 std::vector<NodeId> list_added_nodes(const Move& move);
 
-// Starts the next moves of a running rebalance, or ends it. It drops those that no longer fit.
-void advance_rebalance(ClusterView& view);
+struct RebalanceStep {
+  // The moves to start now.
+  std::vector<Move> moves;
+  // The next value of ClusterView::pending_moves.
+  std::shared_ptr<const std::vector<Move>> pending_moves;
+  bool is_finished = false;
+};
+
+// Whether a rebalance is running, or is paused with a limit on the moves that had started.
+bool has_rebalance(const ClusterMetadata& metadata);
+
+// Chooses the next moves of a rebalance, and drops those that are outdated or no longer fit.
+RebalanceStep plan_rebalance_step(const ClusterView& view);
+void apply_rebalance_step(ClusterView& view, const RebalanceStep& step);
 
 }  // namespace vrlog::control

@@ -35,8 +35,32 @@ class RepairPlanner {
     }
   }
 
+  // Returns the groups that may need other targets.
+  std::vector<GroupId> list_candidates() const {
+    std::vector<GroupId> groups;
+    for (const auto& [id, topic] : metadata_.topics) {
+      for (GroupId group{id, 0}; group.partition < topic->partitions.size(); ++group.partition) {
+        const Assignment& assignment = *topic->partitions[group.partition];
+        const auto needs_change = [&](NodeId node) {
+          return is_evicted(node) || is_stopped_learner(group, assignment, node);
+        };
+        if (assignment.target_nodes.size() != topic->replica_count ||
+            std::ranges::any_of(assignment.target_nodes, needs_change))
+          groups.push_back(group);
+      }
+    }
+    return groups;
+  }
+
   RepairPlan make_plan(std::size_t max_move_count) && {
+    std::set<std::pair<std::ptrdiff_t, GroupId>> groups_by_urgency;
     for (const GroupId group : list_candidates()) {
+      // A group with no primary cannot change its members, and its last copies must stay where they
+      // are.
+      if (const GroupObservation* report = view_.find_serving_report(group))
+        groups_by_urgency.emplace(count_spare_members(view_, *report), group);
+    }
+    for (const auto& [spare_count, group] : groups_by_urgency) {
       if (plan_.moves.size() == max_move_count) break;
       if (!cancel_copies(group)) repair_group(group);
     }
@@ -49,31 +73,6 @@ class RepairPlanner {
   bool is_stopped_learner(GroupId group, const Assignment& assignment, NodeId node) const {
     return stopped_receivers_.contains(node) && group.topic >= kFirstUserTopic &&
            assignment.membership.find_member(node) == nullptr;
-  }
-
-  // Returns the groups that may need other targets, the most urgent first.
-  std::vector<GroupId> list_candidates() const {
-    std::vector<std::pair<std::ptrdiff_t, GroupId>> candidates;
-    for (const auto& [id, topic] : metadata_.topics) {
-      for (GroupId group{id, 0}; group.partition < topic->partitions.size(); ++group.partition) {
-        const Assignment& assignment = *topic->partitions[group.partition];
-        const auto needs_change = [&](NodeId node) {
-          return is_evicted(node) || is_stopped_learner(group, assignment, node);
-        };
-        if (assignment.target_nodes.size() == topic->replica_count &&
-            std::ranges::none_of(assignment.target_nodes, needs_change))
-          continue;
-        // A group with no primary cannot change its members, and its last copies must stay where
-        // they are.
-        if (const GroupObservation* report = view_.find_serving_report(group))
-          candidates.emplace_back(count_spare_members(view_, *report), group);
-      }
-    }
-    std::ranges::sort(candidates);
-    std::vector<GroupId> groups;
-    groups.reserve(candidates.size());
-    for (const auto& [spare_count, group] : candidates) groups.push_back(group);
-    return groups;
   }
 
   // Gives the slot of each stopped learner back to a member that was to leave.
@@ -209,6 +208,11 @@ std::vector<NodeId> repair_targets(const ClusterView& view, const Layout& layout
   // An even number of members tolerates no more failures than one fewer.
   if (targets.size() % 2 == 0) targets.pop_back();
   return targets;
+}
+
+bool may_need_repairs(const ClusterView& view, const std::set<NodeId>& evicted_nodes) {
+  const std::vector<NodeId> forced_nodes;
+  return !RepairPlanner(view, evicted_nodes, forced_nodes).list_candidates().empty();
 }
 
 RepairPlan plan_repairs(const ClusterView& view, const std::set<NodeId>& evicted_nodes,

@@ -4,6 +4,9 @@
 
 namespace vrlog::control {
 
+// Bounds the time for which applying one plan occupies the event loop.
+inline constexpr std::size_t kMaxRepairCount = 256;
+
 struct RepairPlan {
   std::vector<Move> moves;
   // The groups that keep an evicted target, or too few, because no suitable node has space. A
@@ -20,10 +23,13 @@ std::vector<NodeId> repair_targets(const ClusterView& view, const Layout& layout
                                    std::size_t replica_count, const std::set<NodeId>& evicted_nodes,
                                    const std::set<NodeId>& avoided_nodes = {});
 
+// Returns whether plan_repairs could have anything to do. It needs no report of a group.
+bool may_need_repairs(const ClusterView& view, const std::set<NodeId>& evicted_nodes);
+
 // Plans up to max_move_count changes for repair_assignments. The groups that can lose the fewest
 // further members get the space first. It also cancels the copies that a receiver has no space to
 // finish, which frees what they have taken.
 RepairPlan plan_repairs(const ClusterView& view, const std::set<NodeId>& evicted_nodes,
-                        const std::vector<NodeId>& forced_nodes, std::size_t max_move_count);
+                        const std::vector<NodeId>& forced_nodes, std::size_t max_move_count = kMaxRepairCount);
 
 }  // namespace vrlog::control
