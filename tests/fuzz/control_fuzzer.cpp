@@ -47,7 +47,7 @@ void run_operations(const std::string& text) {
     view.now += 10min;
     advance_roll(view);
     advance_format_change(view);
-    advance_rebalance(view);
+    apply_rebalance_step(view, plan_rebalance_step(view));
     repair_assignments(view);
   }
   ControlState replica;

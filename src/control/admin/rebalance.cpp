@@ -42,6 +42,7 @@ Result<Json> get_rebalance_plan(ClusterView& view, const Arguments& /*arguments*
 Result<Json> start_rebalance(ClusterView& view, const Arguments& arguments) {
   const std::uint64_t rate = TRY(arguments.get_value("bytes_per_second", kDefaultRebalanceRate));
   view.change_metadata({.rebalance = RebalanceState{.is_running = true, .bytes_per_second = rate}});
+  ++view.rebalance_command_count;
   if (view.defers_planning) {
     view.pending_moves.reset();
     return Json::object();

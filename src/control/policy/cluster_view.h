@@ -145,6 +145,8 @@ class ClusterView {
   std::shared_ptr<const std::vector<Move>> pending_moves;
   // If true, `rebalance.start` leaves the plan to the next step, which runs off the event loop.
   bool defers_planning = false;
+  // Counts the calls of `rebalance.start`. Each outdates the step that is being planned.
+  std::uint64_t rebalance_command_count = 0;
   // As of the last repair plan.
   SpaceShortfall repair_shortfall;
 

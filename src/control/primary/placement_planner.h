@@ -8,21 +8,26 @@ namespace vrlog::control {
 // applies the moves whose inputs have not changed meanwhile.
 class PlacementPlanner {
  public:
-  PlacementPlanner(io::EventLoop& loop, ClusterView& view)
-      : loop_(loop), view_(view), worker_(loop, view) {}
+  // A plan is applied only if can_change_view returns true, and on_view_changed follows it.
+  PlacementPlanner(io::EventLoop& loop, ClusterView& view, Function<bool()> can_change_view,
+                   Function<void()> on_view_changed)
+      : loop_(loop),
+        view_(view),
+        can_change_view_(std::move(can_change_view)),
+        on_view_changed_(std::move(on_view_changed)) {}
 
-  // Applies the plan of a finished round, or starts the next round once it is due. Call it only
-  // while the view has the reports of all nodes that are up.
+  // Starts the next round once it is due.
   void handle_tick();
 
  private:
-  void start_round();
   void submit_plan();
-  void finish_round();
+  void finish_round(Duration min_delay);
 
   io::EventLoop& loop_;
   ClusterView& view_;
-  ViewWorker worker_;
+  Function<bool()> can_change_view_;
+  Function<void()> on_view_changed_;
+  ViewWorker worker_{loop_, view_};
   // Set while a round is running.
   std::optional<MonotonicTime> start_time_;
   MonotonicTime next_start_time_ = MonotonicTime::min();

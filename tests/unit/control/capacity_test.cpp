@@ -85,7 +85,7 @@ class SizedCluster : public ModelCluster {
   std::uint64_t run_rebalance() {
     const std::uint64_t size = call_operation("rebalance.start")["move_bytes"];
     for (int step = 0; step < 1000 && get_metadata().rebalance.is_running; ++step) {
-      advance_rebalance(view);
+      apply_rebalance_step(view, plan_rebalance_step(view));
       complete_moves();
     }
     EXPECT_EQ(call_operation("rebalance.status")["is_complete"], true);
@@ -279,7 +279,7 @@ TEST(Capacity, RebalanceDropsAMoveThatNoLongerFits) {
   cluster.other_sizes[4] = 75 * kGiB;
   cluster.report_disks();
   for (int step = 0; step < 5; ++step) {
-    advance_rebalance(cluster.view);
+    apply_rebalance_step(cluster.view, plan_rebalance_step(cluster.view));
     cluster.complete_moves();
   }
   EXPECT_EQ(cluster.count_targets("events")[3], 2);

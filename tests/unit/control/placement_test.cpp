@@ -49,7 +49,7 @@ std::uint64_t get_spread(const Counts& counts) {
 void run_rebalance(ModelCluster& cluster) {
   cluster.call_operation("rebalance.start");
   for (int step = 0; step < 100 && cluster.get_metadata().rebalance.is_running; ++step) {
-    advance_rebalance(cluster.view);
+    apply_rebalance_step(cluster.view, plan_rebalance_step(cluster.view));
     cluster.finish_moves();
   }
   EXPECT_EQ(cluster.call_operation("rebalance.status")["is_complete"], true);
@@ -198,13 +198,13 @@ TEST(Rebalance, LimitsConcurrentMovesAndStopsWhenPaused) {
   cluster.start_node(4);
   EXPECT_EQ(cluster.call_operation("rebalance.start", {{"bytes_per_second", 1000}})["move_count"],
             20);
-  advance_rebalance(cluster.view);
-  advance_rebalance(cluster.view);
+  apply_rebalance_step(cluster.view, plan_rebalance_step(cluster.view));
+  apply_rebalance_step(cluster.view, plan_rebalance_step(cluster.view));
   EXPECT_EQ(cluster.call_operation("rebalance.pause")["moving_group_count"], 4);
-  advance_rebalance(cluster.view);
+  apply_rebalance_step(cluster.view, plan_rebalance_step(cluster.view));
   EXPECT_EQ(cluster.get_metadata().rebalance.bytes_per_second, 1000);
   cluster.finish_moves();
-  advance_rebalance(cluster.view);
+  apply_rebalance_step(cluster.view, plan_rebalance_step(cluster.view));
   const Json status = cluster.call_operation("rebalance.status");
   EXPECT_EQ(status["moving_group_count"], 0);
   EXPECT_EQ(status["pending_move_count"], 16);
