@@ -79,6 +79,14 @@ bool FileSystem::reserve_size(const Inode& file, std::uint64_t size) {
 }
 
 io::DiskSpace FileSystem::get_space(std::string_view path) const {
+  if (subtree_limit_ && path.starts_with(subtree_limit_->first)) {
+    const auto& [directory, capacity_bytes] = *subtree_limit_;
+    std::uint64_t used_bytes = 0;
+    visit_tree(get_inode(directory), "", [&](const std::string&, const Inode& inode) {
+      used_bytes += inode.get_content().get_size();
+    });
+    return {capacity_bytes, capacity_bytes - std::min(capacity_bytes, used_bytes)};
+  }
   const auto& [prefix, limit] = reported_space_limit_;
   return {capacity_bytes_, std::min(capacity_bytes_ - std::min(capacity_bytes_, used_bytes_),
                                     path.starts_with(prefix) ? limit : UINT64_MAX)};

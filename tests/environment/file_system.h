@@ -60,6 +60,10 @@ class FileSystem {
   void limit_reported_space(std::string prefix, std::uint64_t available_bytes) {
     reported_space_limit_ = {std::move(prefix), available_bytes};
   }
+  // The directory reports the space of a volume of capacity_bytes that holds only its files.
+  void limit_subtree(std::string directory, std::uint64_t capacity_bytes) {
+    subtree_limit_ = {std::move(directory), capacity_bytes};
+  }
   io::DiskSpace get_space(std::string_view path = {}) const;
 
   // The remaining functions serve Machine and ProcessDisk.
@@ -90,6 +94,7 @@ class FileSystem {
   std::uint64_t capacity_bytes_ = std::uint64_t{1} << 40U;
   std::uint64_t used_bytes_ = 0;
   std::pair<std::string, std::uint64_t> reported_space_limit_{"", UINT64_MAX};
+  std::optional<std::pair<std::string, std::uint64_t>> subtree_limit_;
 };
 
 }  // namespace vrlog::environment

@@ -5,6 +5,7 @@ target_link_libraries(vrlog-simulator PRIVATE vrlog_node vrlog_environment)
 add_test(NAME simulation_seeds COMMAND vrlog-simulator --count $<IF:$<BOOL:${VRLOG_FUZZERS}>,100,2000>)
 add_test(NAME simulation_replay COMMAND vrlog-simulator --count 30 --check-replay)
 if(NOT VRLOG_FUZZERS)
+  add_test(NAME simulation_small_disks COMMAND vrlog-simulator --small-disks --count 100)
   add_test(NAME simulation_crash_everywhere
            COMMAND vrlog-simulator --crash-everywhere --count 300 --reach vsr.log_truncated
                    node.state_transfer_completed vsr.holes_repaired vsr.unknown_head_recovered

@@ -6,9 +6,9 @@ Offset History::get_end_offset() const {
   return offsets_.empty() ? Offset{} : offsets_.rbegin()->first + 1;
 }
 
-std::string_view History::create_record(std::uint32_t producer, std::size_t padding_size) {
+std::string_view History::create_record(std::uint32_t producer, const std::string& padding) {
   const std::string name = fmt::format("<{}:{}>", producer, records_.size());
-  auto& [value, record] = *records_.try_emplace(name + std::string(padding_size, '.')).first;
+  auto& [value, record] = *records_.try_emplace(name + padding).first;
   record.name = std::string_view(value).substr(0, name.size());
   SentRecord* predecessor = std::exchange(last_records_[producer], &record);
   record.predecessor = predecessor;

@@ -17,7 +17,7 @@ class History {
   std::string_view get_record_name(Offset offset) const { return offsets_.at(offset)->name; }
 
   // Returns the value of producer's next record. It is valid as long as the History.
-  std::string_view create_record(std::uint32_t producer, std::size_t padding_size);
+  std::string_view create_record(std::uint32_t producer, const std::string& padding);
   // A Produce or Fetch response has placed the record at offset.
   void observe_record(std::string_view value, Offset offset);
 

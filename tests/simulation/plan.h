@@ -32,6 +32,8 @@ struct Plan {
   Duration append_interval{};
   // Each producer slows down after this many batches, which bounds the cost of a seed.
   std::uint32_t fast_batch_count = 0;
+  // If positive, records have up to this many bytes that do not compress.
+  std::size_t random_padding_size = 0;
   std::uint32_t fault_count = 0;
   Duration max_fault_interval{};
   environment::NetworkOptions network;

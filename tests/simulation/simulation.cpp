@@ -4,6 +4,7 @@
 #include "base/probe.h"
 #include "fault_injector.h"
 #include "group_member.h"
+#include "small_disks.h"
 #include "workload.h"
 
 namespace vrlog::simulation {
@@ -17,12 +18,19 @@ bool is_created(const Result<json>& result) {
   return result || result.error().code == ErrorCode::kAlreadyExists;
 }
 
+Plan generate_input_plan(const SimulationInput& input, environment::Random& random) {
+  Plan plan = generate_plan(input.seed, random);
+  if (input.has_small_disks) adapt_plan_to_small_disks(plan, random);
+  return plan;
+}
+
 class Simulation {
  public:
   explicit Simulation(const SimulationInput& input)
       : should_check_revert_(input.seed % 4 == 0),
+        has_small_disks_(input.has_small_disks),
         world_(input.seed),
-        plan_(generate_plan(input.seed, random_)),
+        plan_(generate_input_plan(input, random_)),
         cluster_(world_, plan_, input.crash_index),
         client_loop_(world_.add_machine("clients").start_process().get_loop()) {
     world_.get_fabric().get_options() = plan_.network;
@@ -139,6 +147,7 @@ class Simulation {
   }
 
   void inject_faults() {
+    if (has_small_disks_) return exercise_small_disks(world_, plan_, cluster_);
     world_.run_for(random_.generate_duration({}, 200ms));
     for (std::uint32_t index = 0; index < plan_.fault_count; ++index) {
       world_.run_for(random_.generate_duration(
@@ -231,6 +240,7 @@ class Simulation {
   }
 
   bool should_check_revert_;
+  bool has_small_disks_;
   environment::World world_;
   environment::Random& random_ = world_.get_random();
   Plan plan_;

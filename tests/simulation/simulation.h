@@ -12,6 +12,8 @@ struct SimulationInput {
   std::uint64_t seed = 0;
   // Adds a power loss during the disk mutation with this index, counted over all machines.
   std::optional<std::uint64_t> crash_index;
+  // Replaces the faults by those of exercise_small_disks.
+  bool has_small_disks = false;
 };
 
 struct SimulationResult {

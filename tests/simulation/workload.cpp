@@ -7,6 +7,7 @@ namespace vrlog::simulation {
 
 Producer::Producer(ClientContext context, std::uint32_t index, const Plan& plan)
     : KafkaClient(std::move(context)),
+      plan_(plan),
       index_(index),
       window_size_(choose_value(context_.random, {1, 5, 5})),
       append_timer_(context_.loop.create_timer([this, &plan] {
@@ -26,8 +27,12 @@ void Producer::append_batch() {
   Batch& batch = batches_.emplace_back(Batch{.base_sequence = next_sequence_});
   for (std::uint64_t count = random.generate_between(1, kMaxBatchRecordCount); count > 0;
        --count, ++next_sequence_) {
-    const std::size_t padding_size = random.generate_below(random.generate_bool(0.2) ? 800 : 40);
-    batch.values.push_back(context_.history.create_record(index_, padding_size));
+    std::string padding(random.generate_below(random.generate_bool(0.2) ? 800 : 40), '.');
+    if (plan_.random_padding_size > 0) {
+      padding.resize(random.generate_below(plan_.random_padding_size));
+      std::ranges::generate(padding, [&] { return static_cast<char>(random.generate_below(256)); });
+    }
+    batch.values.push_back(context_.history.create_record(index_, padding));
   }
   send_batches();
 }

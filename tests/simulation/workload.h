@@ -28,6 +28,7 @@ class Producer final : public KafkaClient {
   void handle_connected() override;
   void send_batches();
 
+  const Plan& plan_;
   std::uint32_t index_;
   std::size_t window_size_;
   std::int64_t producer_id_ = -1;
