@@ -58,6 +58,7 @@ Result<> check_targets(const ClusterView& view, GroupId group, const std::vector
     }
   }
   if (!is_forced) TRY(check_redundancy(view, group, targets));
+  TRY(check_move_space(view, group, targets));
   if (const std::string blocker =
           find_move_blocker(view, {group, assignment.target_nodes, targets});
       !blocker.empty())

@@ -21,6 +21,7 @@ std::string describe_member_problem(const ClusterView& view, GroupId group, Node
 bool add_disk_problems(const ClusterView& view, GroupId group, std::vector<std::string>& reasons) {
   const format::Membership& membership = view.get_metadata().find_assignment(group)->membership;
   std::size_t problem_count = 0;
+  std::size_t full_count = 0;
   std::size_t writable_count = 0;
   for (const format::Member& member : membership.members) {
     const NodeObservation& observation = view.get_observation(member.node);
@@ -32,11 +33,17 @@ bool add_disk_problems(const ClusterView& view, GroupId group, std::vector<std::
       reasons.push_back(
           fmt::format("the disk of node {} is {}", member.node, is_full ? "full" : "stalled"));
       ++problem_count;
+      if (is_full) ++full_count;
     } else {
       ++writable_count;
     }
   }
-  return problem_count > 0 && writable_count < membership.get_majority_size();
+  if (problem_count == 0 || writable_count >= membership.get_majority_size()) return false;
+  if (writable_count + full_count >= membership.get_majority_size()) {
+    reasons.push_back(fmt::format("appends resume once {} more of its nodes have space",
+                                  membership.get_majority_size() - writable_count));
+  }
+  return true;
 }
 
 // A node that left the group while it was down keeps a replica with another history.
