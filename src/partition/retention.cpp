@@ -82,8 +82,8 @@ PreviewRetentionReply preview_retention(const LogState& log, const PreviewRetent
   const Offset start = find_retention_start(
       log, {.retention_ms = request.retention_ms, .retention_bytes = request.retention_bytes},
       now + request.delay_ms, estimate_cut);
-  PreviewRetentionReply reply{.record_count =
-                                  std::max<std::int64_t>(start - log.get_low_watermark(), 0), .size = cut_size};
+  PreviewRetentionReply reply{
+      .record_count = std::max<std::int64_t>(start - log.get_low_watermark(), 0), .size = cut_size};
   for (const RetentionSpan& span : log.spans)
     reply.size += span.end_offset <= start ? span.size : 0;
   return reply;

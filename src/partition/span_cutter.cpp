@@ -27,8 +27,8 @@ Offset SpanCutter::find_cut(const OversizedSpan& span) {
 void SpanCutter::start_pass() {
   search_->reads.clear();
   const vsr::OffsetRange range = search_->span.range;
-  read_batches(range.start + std::max<std::int64_t>(
-                                 range.end - range.start - search_->offset_count, 0));
+  read_batches(range.start +
+               std::max<std::int64_t>(range.end - range.start - search_->offset_count, 0));
 }
 
 void SpanCutter::read_batches(Offset offset) {

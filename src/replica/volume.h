@@ -3,8 +3,8 @@
 #include <mutex>
 #include <string>
 
-#include "base/function.h"
 #include "base/disk_report.h"
+#include "base/function.h"
 #include "io/disk.h"
 
 namespace vrlog::replica {

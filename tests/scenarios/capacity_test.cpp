@@ -9,7 +9,8 @@ namespace {
 
 constexpr std::uint64_t kMiB = 1 << 20;
 constexpr std::size_t kValueSize = 32 << 10;
-constexpr FormatVersion kLastFormatWithoutDiskReports = get_first_version(Feature::kDiskReports) - 1;
+constexpr FormatVersion kLastFormatWithoutDiskReports =
+    get_first_version(Feature::kDiskReports) - 1;
 
 FaultClusterOptions make_options(std::uint32_t node_count, std::uint32_t rack_count,
                                  FormatVersion version) {
@@ -55,7 +56,8 @@ class SmallCluster : public FaultCluster {
     const auto is_full = [&](int node) { return is_disk_full(node); };
     for (int index = 0; !std::ranges::all_of(nodes, is_full); ++index) {
       ASSERT_LT(index, 200);
-      for (int partition = 0; partition < partition_count_; ++partition) try_large_append(partition);
+      for (int partition = 0; partition < partition_count_; ++partition)
+        try_large_append(partition);
     }
     run_for(3s);
   }
@@ -233,8 +235,8 @@ TEST_P(FullCluster, IsRescuedByMoreDisks) {
     files.create_directories("/disk-2");
     TestNode& test_node = cluster.get_node(node);
     test_node.options.data_directories = {"/data", "/disk-2"};
-    require_value(
-        storage::allow_formatting(test_node.machine.start_process().get_loop().get_disk(), "/disk-2"));
+    require_value(storage::allow_formatting(test_node.machine.start_process().get_loop().get_disk(),
+                                            "/disk-2"));
     cluster.start_nodes({node});
     cluster.run_for(5s);
   }
@@ -278,7 +280,9 @@ TEST(SmallDisks, NodeAppliesMetadataWhileAnotherProgramTakesEveryFreeByte) {
     return cluster.call_admin(node, "node.status").at("metadata_version");
   };
   for (int index = 0; index < 20; ++index) {
-    cluster.call_admin(1, "topic.create", {{"name", fmt::format("topic-{}", index)}, {"replicas", 1}, {"assignments", {{1}}}});
+    cluster.call_admin(
+        1, "topic.create",
+        {{"name", fmt::format("topic-{}", index)}, {"replicas", 1}, {"assignments", {{1}}}});
     cluster.wait_until([&] { return get_version(3) >= get_version(1); }, "the metadata", 5s);
   }
   const Json version = get_version(3);

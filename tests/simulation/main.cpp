@@ -65,7 +65,8 @@ std::vector<SimulationInput> select_inputs(const std::vector<SimulationInput>& i
     CHECK(candidates.contains(probe), "none of {} seeds reaches probe={}", inputs.size(), probe);
     const auto [mutation_count, seed] = *candidates[probe].begin();
     fmt::print("seed={} mutation_count={} reaches {}\n", seed, mutation_count, probe);
-    if (std::ranges::count(selected, seed, &SimulationInput::seed) == 0) selected.push_back({.seed = seed, .has_small_disks = inputs.front().has_small_disks});
+    if (std::ranges::count(selected, seed, &SimulationInput::seed) == 0)
+      selected.push_back({.seed = seed, .has_small_disks = inputs.front().has_small_disks});
   }
   return selected;
 }
@@ -74,14 +75,16 @@ std::vector<SimulationInput> list_inputs(const Arguments& arguments) {
   std::vector<SimulationInput> inputs;
   inputs.reserve(arguments.seed_count);
   for (std::uint64_t index = 0; index < arguments.seed_count; ++index) {
-    inputs.push_back({arguments.first.seed + index, arguments.first.crash_index, arguments.first.has_small_disks});
+    inputs.push_back({arguments.first.seed + index, arguments.first.crash_index,
+                      arguments.first.has_small_disks});
   }
   if (!arguments.selection_probes.empty())
     inputs = select_inputs(inputs, arguments.selection_probes);
   if (!arguments.is_exhaustive) return inputs;
   for (const SimulationInput& input : std::exchange(inputs, {})) {
     const std::uint64_t count = run_simulation(input).mutation_count;
-    for (std::uint64_t index = 0; index < count; ++index) inputs.push_back({input.seed, index, input.has_small_disks});
+    for (std::uint64_t index = 0; index < count; ++index)
+      inputs.push_back({input.seed, index, input.has_small_disks});
   }
   return inputs;
 }

@@ -109,7 +109,8 @@ class Runner {
         std::max<ssize_t>(0, pread(worker.error_descriptor, message.data(), message.size(), 0)));
     if (message.empty()) message = fmt::format("{}\n", strsignal(WTERMSIG(status)));
     const SimulationInput& input = *worker.current_input;
-    fmt::print("FAILED --seed {}{}{}: {}", input.seed, input.has_small_disks ? " --small-disks" : "",
+    fmt::print("FAILED --seed {}{}{}: {}", input.seed,
+               input.has_small_disks ? " --small-disks" : "",
                input.crash_index ? fmt::format(" --crash-at {}", *input.crash_index) : "", message);
     if (++failure_count_ >= options_.max_failure_count) totals_.next_index = inputs_.size();
     if (totals_.next_index < inputs_.size()) start_worker();

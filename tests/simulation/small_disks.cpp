@@ -36,7 +36,8 @@ class SmallDisks {
   void limit_disks() {
     for (SimulatedNode& node : cluster_.get_nodes()) {
       environment::FileSystem& files = node.get_machine().get_file_system();
-      const std::uint64_t usable_size = random_.generate_below(choose_value(random_, {300, 1500}) << 10U);
+      const std::uint64_t usable_size =
+          random_.generate_below(choose_value(random_, {300, 1500}) << 10U);
       log_info("event=simulator_limits_disk node={} usable_size={}", node.get_id(), usable_size);
       files.set_capacity(files.get_used_bytes() + kSlackSize + usable_size +
                          storage::get_nearly_full_threshold(plan_.node.storage, kMaxShardCount));
@@ -54,11 +55,11 @@ class SmallDisks {
       case 2:
         return cluster_.post_admin_call("rebalance.start", json::object());
       case 3:
-        return cluster_.post_admin_call("partition.move",
-                                        {{"topic", kTopicName},
-                                         {"partition", random_.generate_below(plan_.partition_count)},
-                                         {"from", node.get_id().value},
-                                         {"to", cluster_.choose_node().get_id().value}});
+        return cluster_.post_admin_call(
+            "partition.move", {{"topic", kTopicName},
+                               {"partition", random_.generate_below(plan_.partition_count)},
+                               {"from", node.get_id().value},
+                               {"to", cluster_.choose_node().get_id().value}});
       default:
         return cluster_.post_admin_call(
             "topic.alter",

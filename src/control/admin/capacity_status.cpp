@@ -17,7 +17,8 @@ void add_node_disks(const NodeReport& report, Json& node) {
     total_size += disk.total_size;
     available_size += disk.available_size;
     if (disk.seconds_until_full)
-      seconds_until_full = std::min(*disk.seconds_until_full, seconds_until_full.value_or(UINT32_MAX));
+      seconds_until_full =
+          std::min(*disk.seconds_until_full, seconds_until_full.value_or(UINT32_MAX));
   }
   node["disk_bytes"] = report.disks.empty() ? Json() : Json(total_size);
   node["available_bytes"] = report.disks.empty() ? Json() : Json(available_size);
@@ -33,8 +34,8 @@ void add_full_disk_warning(Json& status) {
   }
   if (filling_nodes.empty()) return;
   const auto [seconds, node] = *filling_nodes.begin();
-  std::string warning =
-      fmt::format("at the present rate a disk of node {} is full in {:.1f} h", node, seconds / 3600.0);
+  std::string warning = fmt::format("at the present rate a disk of node {} is full in {:.1f} h",
+                                    node, seconds / 3600.0);
   if (filling_nodes.size() > 1) {
     warning += fmt::format(", and those of {} more nodes within {} h", filling_nodes.size() - 1,
                            kFullDiskWarningTime / 1h);
@@ -84,9 +85,9 @@ void add_loss_shortfalls(const ClusterView& view, Json& status) {
   status["rack_loss_shortfall_bytes"] =
       estimate_loss_shortfall(view, capacities, largest_rack->second.second);
   if (node_shortfall == 0) return;
-  status["warnings"].push_back(
-      fmt::format("if node {} failed, the others would lack {} of disk space to rebuild its replicas",
-                  largest_node.second, format_bytes(node_shortfall)));
+  status["warnings"].push_back(fmt::format(
+      "if node {} failed, the others would lack {} of disk space to rebuild its replicas",
+      largest_node.second, format_bytes(node_shortfall)));
 }
 
 }  // namespace

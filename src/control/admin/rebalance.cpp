@@ -55,7 +55,8 @@ Result<Json> get_rebalance_status(ClusterView& view, const Arguments& /*argument
   const RebalanceState& state = view.get_metadata().rebalance;
   std::size_t pending_count = 0;
   std::uint64_t pending_size = 0;
-  for (const Move& move : view.pending_moves ? std::span(*view.pending_moves) : std::span<const Move>()) {
+  for (const Move& move :
+       view.pending_moves ? std::span(*view.pending_moves) : std::span<const Move>()) {
     const Assignment* assignment = view.get_metadata().find_assignment(move.group);
     if (assignment == nullptr || assignment->target_nodes != move.old_targets) continue;
     const std::size_t copy_count = list_added_nodes(move).size();

@@ -92,7 +92,8 @@ Layout::Layout(const ClusterView& view, TopicId topic, std::size_t required_repl
 }
 
 void Layout::add_group(const ClusterView& view, GroupId group, const Assignment& assignment) {
-  groups.push_back({.id = group, .demand = estimate_demand(view, group), .assignment = &assignment});
+  groups.push_back(
+      {.id = group, .demand = estimate_demand(view, group), .assignment = &assignment});
   set_targets(groups.size() - 1, assignment.target_nodes);
 }
 
@@ -147,7 +148,8 @@ void Layout::set_targets(std::size_t group_index, std::vector<NodeId> targets) {
   }
 }
 
-std::optional<NodeId> Layout::choose_additional_node(std::size_t group_index, const std::vector<NodeId>& targets,
+std::optional<NodeId> Layout::choose_additional_node(std::size_t group_index,
+                                                     const std::vector<NodeId>& targets,
                                                      const std::set<NodeId>& avoided_nodes) const {
   std::vector<std::size_t> rack_counts(rack_sizes_.size());
   for (const NodeId target : targets) ++rack_counts[get_rack_index(target)];

@@ -107,8 +107,7 @@ RebalanceStep plan_rebalance_step(const ClusterView& view) {
   // After a pause, the limit stays until the moves that had started are finished.
   if (!view.get_metadata().rebalance.is_running)
     return {.pending_moves = view.pending_moves, .is_finished = !scheduler.has_learners()};
-  std::vector<Move> pending_moves =
-      view.pending_moves ? *view.pending_moves : plan_rebalance(view);
+  std::vector<Move> pending_moves = view.pending_moves ? *view.pending_moves : plan_rebalance(view);
   RebalanceStep step;
   std::erase_if(pending_moves, [&](const Move& move) {
     if (scheduler.is_outdated(move)) return true;

@@ -144,19 +144,19 @@ class RepairPlanner {
       return std::ranges::count(forced_nodes_, node) > 0 ||
              (is_evicted(node) && metadata_.find_node(node)->state == NodeState::kActive);
     };
-  const auto count_in_rack = [&](NodeId node) {
-    return layout.count_in_rack(move.new_targets, layout.get_rack_index(node));
-  };
-  const auto has_better_rack = [&](NodeId target) {
-    return std::ranges::count(move.old_targets, target) == 0 &&
-           std::ranges::any_of(unusable_nodes, [&](NodeId node) {
-             return std::ranges::count(move.new_targets, node) == 0 &&
-                    count_in_rack(node) + 1 < count_in_rack(target);
-           });
-  };
-  return std::ranges::none_of(move.old_targets, is_urgent) &&
-         std::ranges::any_of(move.new_targets, has_better_rack);
-}
+    const auto count_in_rack = [&](NodeId node) {
+      return layout.count_in_rack(move.new_targets, layout.get_rack_index(node));
+    };
+    const auto has_better_rack = [&](NodeId target) {
+      return std::ranges::count(move.old_targets, target) == 0 &&
+             std::ranges::any_of(unusable_nodes, [&](NodeId node) {
+               return std::ranges::count(move.new_targets, node) == 0 &&
+                      count_in_rack(node) + 1 < count_in_rack(target);
+             });
+    };
+    return std::ranges::none_of(move.old_targets, is_urgent) &&
+           std::ranges::any_of(move.new_targets, has_better_rack);
+  }
 
   const ClusterView& view_;
   const ClusterMetadata& metadata_ = view_.get_metadata();
@@ -181,9 +181,9 @@ SpaceShortfall sum_shortfall(const ClusterView& view, const std::vector<GroupId>
   return shortfall;
 }
 
-std::vector<NodeId> repair_targets(const ClusterView& view, const Layout& layout, std::size_t group_index,
-                                   std::vector<NodeId> targets, std::size_t replica_count,
-                                   const std::set<NodeId>& evicted_nodes,
+std::vector<NodeId> repair_targets(const ClusterView& view, const Layout& layout,
+                                   std::size_t group_index, std::vector<NodeId> targets,
+                                   std::size_t replica_count, const std::set<NodeId>& evicted_nodes,
                                    const std::set<NodeId>& avoided_nodes) {
   const auto get_removal_priority = [&](NodeId node) {
     const std::optional<std::size_t> index = layout.find_ring_index(node);
@@ -201,7 +201,8 @@ std::vector<NodeId> repair_targets(const ClusterView& view, const Layout& layout
     target = layout.choose_additional_node(group_index, remaining, avoided_nodes).value_or(target);
   }
   while (targets.size() < replica_count) {
-    const std::optional<NodeId> node = layout.choose_additional_node(group_index, targets, avoided_nodes);
+    const std::optional<NodeId> node =
+        layout.choose_additional_node(group_index, targets, avoided_nodes);
     if (!node) break;
     targets.push_back(*node);
   }

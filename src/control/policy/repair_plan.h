@@ -30,6 +30,7 @@ bool may_need_repairs(const ClusterView& view, const std::set<NodeId>& evicted_n
 // further members get the space first. It also cancels the copies that a receiver has no space to
 // finish, which frees what they have taken.
 RepairPlan plan_repairs(const ClusterView& view, const std::set<NodeId>& evicted_nodes,
-                        const std::vector<NodeId>& forced_nodes, std::size_t max_move_count = kMaxRepairCount);
+                        const std::vector<NodeId>& forced_nodes,
+                        std::size_t max_move_count = kMaxRepairCount);
 
 }  // namespace vrlog::control

@@ -201,9 +201,9 @@ class ReplicaBalancer {
 
   // With an added_count of 0 it orders sinks, and with -1 sources.
   Load get_load(std::size_t node, int added_count) const {
-    return {get_next_load(count_replicas(node), get_weight(node)) +
-                (added_count / get_weight(node)),
-            layout_.ring[node].stored_size, node};
+    return {
+        get_next_load(count_replicas(node), get_weight(node)) + (added_count / get_weight(node)),
+        layout_.ring[node].stored_size, node};
   }
 
   // Returns replica counts by weight. The higher ones go first to nodes that need no copy for them.

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "base/rate_meter.h"
 #include "base/disk_report.h"
+#include "base/rate_meter.h"
 #include "io/disk.h"
 #include "storage/options.h"
 
@@ -15,8 +15,8 @@ class DiskMeter {
 
   // Records space as a sample. Returns nothing if the disk could not be measured.
   std::optional<DiskReport> make_report(const io::DiskSpace& space,
-                                                 const storage::StorageOptions& options,
-                                                 std::uint32_t shard_count, MonotonicTime now);
+                                        const storage::StorageOptions& options,
+                                        std::uint32_t shard_count, MonotonicTime now);
 
  private:
   io::DiskSpace previous_space_;

@@ -128,7 +128,8 @@ TEST(Capacity, GrowthEndsAtEitherRetentionLimit) {
   cluster.create_topic("events", 1, 3);
   grow_first_group(cluster);
   const auto get_final_mib = [&](const Json& config) {
-    cluster.call_operation("topic.alter", {{"name", "events"}, {"config", config}, {"force", true}});
+    cluster.call_operation("topic.alter",
+                           {{"name", "events"}, {"config", config}, {"force", true}});
     const ReplicaDemand demand = estimate_demand(cluster.view, kFirstGroup);
     return static_cast<double>(demand.size + demand.growth_size) / (1 << 20);
   };
@@ -321,7 +322,8 @@ TEST(Capacity, RebalanceEvensUnevenDisksWithFewCopies) {
     std::vector<std::uint64_t> disk_sizes(9);
     std::ranges::generate(disk_sizes, draw_disk_size);
     SizedCluster cluster(disk_sizes, 12);
-    const std::uint64_t unit = std::accumulate(disk_sizes.begin(), disk_sizes.end(), 0ULL) * kGiB / 9000;
+    const std::uint64_t unit =
+        std::accumulate(disk_sizes.begin(), disk_sizes.end(), 0ULL) * kGiB / 9000;
     for (const char* topic : {"a", "b", "c", "d"}) {
       cluster.create_topic(topic, 60, 3);
       cluster.fill_topic(topic, [&] { return unit * 30 / (1 + (random() % 30)); });
@@ -333,7 +335,8 @@ TEST(Capacity, RebalanceEvensUnevenDisksWithFewCopies) {
         used_size / std::accumulate(cluster.disk_sizes.begin(), cluster.disk_sizes.end(), 0.0);
     double necessary_size = 0;
     for (std::uint32_t node = 1; node <= 12; ++node)
-      necessary_size += std::max(0.0, mean_use - cluster.get_use(node)) * cluster.disk_sizes[node - 1];
+      necessary_size +=
+          std::max(0.0, mean_use - cluster.get_use(node)) * cluster.disk_sizes[node - 1];
     const double ratio = cluster.run_rebalance() / necessary_size;
     std::vector<double> uses;
     for (std::uint32_t node = 1; node <= 12; ++node) uses.push_back(cluster.get_use(node));
