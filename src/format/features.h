@@ -55,6 +55,7 @@ enum class Feature : std::uint8_t {
   kPreviousLevel = 7,       // FormatState::previous_level
   kWalOverflow = 7,         // A WAL can continue in an overflow file.
 
+  kVolumePositions = 8,  // NodeReport::volumes and WalWitness::volumes
   kDiskReports = 8,  // NodeReport::disks
 };
 

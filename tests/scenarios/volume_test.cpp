@@ -242,6 +242,28 @@ TEST_F(Volumes, AlternatingBootsAreDetectedAsARollback) {
   expect_wait_for_node_2();
 }
 
+// "/disk-1" lists no other volume, but the boot has seen that "/disk-2" has replaced its DiskId.
+TEST_F(Volumes, FailureOfTheNewerOneDuringABootIsNoRollback) {
+  for (const std::string path : {"/disk-2", "/disk-1"}) {
+    node.kill_process();
+    inject_errors(path);
+    start_nodes({1});
+    expect_records("first0");
+  }
+  node.kill_process();
+  node.machine.set_disk_hook([](const environment::DiskOperation& operation) {
+    return operation.path.starts_with("/disk-2") &&
+                   operation.kind == environment::DiskOperationKind::kWrite
+               ? DiskFault::kError
+               : DiskFault::kNone;
+  });
+  start_nodes({1});
+  world.run_for(10s);
+  ASSERT_FALSE(node.exit_error);
+  EXPECT_EQ(get_disk_state("/disk-2"), "failed");
+  expect_records("first0");
+}
+
 TEST_F(Volumes, UndetectedRollbackOfOneFormsNoMajority) {
   const std::string path = find_directory();
   const environment::DiskImage image = files.capture_image();
