@@ -92,6 +92,9 @@ class Disk {
 
   virtual Result<std::unique_ptr<File>> open_file(const std::string& path, OpenOptions options) = 0;
   virtual Result<> rename_path(const std::string& from, const std::string& to) = 0;
+  // Atomically swaps two files of different directories. A sync of the directory of second makes it
+  // durable. Returns kUnavailable if the file system cannot do that.
+  virtual Result<> exchange_paths(const std::string& first, const std::string& second) = 0;
   // Removes a file or an empty directory.
   virtual Result<> remove_path(const std::string& path) = 0;
   virtual Result<> create_directory(const std::string& path) = 0;

@@ -452,7 +452,11 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     const control::NodeInfo* registered = agent_->get_metadata()->find_node(options_.node_id);
     if (registered != nullptr && registered->process_id == identity_.process_id)
       boot_positions_.release_positions(*store_);
-    return load_.add_load(make_storage_report());
+    control::NodeReport report = load_.add_load(make_storage_report());
+    for (const replica::VolumeStatus& volume : volumes_.list_statuses()) {
+      if (volume.report) report.disks.push_back(*volume.report);
+    }
+    return report;
   }
 
   control::NodeReport make_storage_report() const {

@@ -8,6 +8,7 @@
 #include "partition/record_store.h"
 #include "partition/retention.h"
 #include "partition/snapshot.h"
+#include "partition/span_cutter.h"
 #include "vsr/protocol_entry.h"
 
 namespace vrlog::partition {
@@ -28,7 +29,11 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     segments_.get_recovery().set_carried_runs(std::move(runs));
   }
   void close_segments(Task on_closed) override { segments_.close_segments(std::move(on_closed)); }
-  void set_config(const TopicConfig& config) override { context_.config = config; }
+  void set_config(const TopicConfig& config) override {
+    const TopicConfig previous = std::exchange(context_.config, config);
+    if (config.retention_bytes != previous.retention_bytes && may_need_trim())
+      context_.host.request_checkpoint();
+  }
   vsr::OffsetRange get_offset_range() const override {
     return {log_.get_low_watermark(), log_.end_offset};
   }
@@ -114,6 +119,9 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
 
   void handle_checkpoint_durable() override {
     segments_.get_retention().delete_segments_below(checkpoint_start_offset_);
+    // A segment that was written under the present limits is never worth the copy.
+    segments_.get_trimmer().schedule_trim(checkpoint_start_offset_,
+                                          get_max_segment_size(context_.config));
     if (checkpoint_start_offset_ < log_.start_offset) context_.host.request_checkpoint();
   }
 
@@ -175,7 +183,9 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     TopicConfig config = context_.config;
     // An operator may have raised the limits, and a deletion cannot be undone.
     if (!context_.host.has_current_settings()) config.retention_ms = config.retention_bytes = -1;
-    const std::optional<ExpireCommand> command = plan_expiry(context_.state, config, now);
+    const std::optional<ExpireCommand> command =
+        plan_expiry(context_.state, config, now,
+                    [this](const OversizedSpan& span) { return span_cutter_.find_cut(span); });
     if (!command || !context_.host.can_propose()) return;
     is_expiry_proposed_ = true;
     context_.host.propose_command(
@@ -196,7 +206,13 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     for (const auto& [layout, start] : log_.layouts)
       segments_.get_recovery().restore_lost_segment(start, layout);
     segments_.get_recovery().verify_suspected_ranges();
-    if (segments_.get_retention().has_expired_segments()) context_.host.request_checkpoint();
+    if (segments_.get_retention().has_expired_segments() || may_need_trim())
+      context_.host.request_checkpoint();
+  }
+
+  bool may_need_trim() const {
+    return std::cmp_less(get_max_segment_size(context_.config), context_.config.segment_bytes) &&
+           segments_.get_table().get_first_base_offset() < log_.start_offset;
   }
 
   template <typename Body>
@@ -268,6 +284,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
   FetchHandler fetch_handler_{context_};
   OffsetHandler offset_handler_{context_};
   DeleteHandler delete_handler_{context_};
+  SpanCutter span_cutter_{context_};
   SegmentRecordStore record_store_{context_, fetch_handler_};
   // The start offset in the checkpoint that is being written.
   Offset checkpoint_start_offset_;

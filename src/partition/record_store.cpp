@@ -29,6 +29,12 @@ Result<> check_chunk(const vsr::RecordChunk& chunk, GroupId group) {
                     chunk.range.start, chunk.range.end, range.start, range.end);
 }
 
+// The damage of a missing or truncated file reaches the end of its segment.
+bool may_extend_file(const storage::SegmentLog& segments, Offset start) {
+  const std::optional<storage::OffsetInterval> damage = segments.find_damaged_range(start);
+  return damage && damage->end >= segments.get_table().find_segment(damage->start).end;
+}
+
 Result<vsr::RecordChunk> make_chunk(const storage::SegmentTable& table, const LogState& log,
                                     Offset start, Buffer batches) {
   if (start < table.get_start()) {
@@ -139,7 +145,8 @@ Result<> SegmentRecordStore::append_chunk(const vsr::RecordChunk& chunk) {
   TRY(storage::check_segment_layout(layout, "a peer's segment"));
   if (chunk.range.start > segments_.get_range().end) discard_records(chunk.range.start);
   const bool has_blocks = holds_blocks(chunk.bytes);
-  if (context_.is_disk_full() || (has_blocks && !segments_.can_append_blocks())) {
+  if (!context_.host.has_transfer_space() || segments_.is_out_of_space() ||
+      (has_blocks && !segments_.can_append_blocks())) {
     return make_error(ErrorCode::kNoSpace, "cannot import offset={} of group={}: the disk is full",
                       chunk.range.start, context_.group);
   }
@@ -203,6 +210,11 @@ void SegmentRecordStore::repair_chunk(vsr::RecordChunk chunk, Function<void(Resu
   auto on_repaired = make_repair_callback(std::move(on_done));
   if (const Result<> result = check_chunk(chunk, context_.group); !result)
     return on_repaired(result);
+  if (!context_.host.has_repair_space() && may_extend_file(segments_, chunk.range.start)) {
+    return on_repaired(make_error(ErrorCode::kNoSpace,
+                                  "cannot repair offset={} of group={}: the disk is full",
+                                  chunk.range.start, context_.group));
+  }
   if (holds_blocks(chunk.bytes)) {
     return segments_.get_repairer().repair_from_blocks(std::move(chunk.bytes),
                                                        std::move(on_repaired));

@@ -122,7 +122,9 @@ void NodeStore::scrub_files() {
       [directory = options_.path, frames = frames_](io::Disk& disk) -> Result<> {
         for (const auto& [name, frame] : frames) {
           const std::string path = fmt::format("{}/{}", directory, name);
-          if (read_file_for_scrub(disk, path).value_or(frame) == frame) continue;
+          // A former spare file has zeros after the frame.
+          const Buffer content = read_file_for_scrub(disk, path).value_or(frame);
+          if (content.size() >= frame.size() && content.slice(0, frame.size()) == frame) continue;
           log_warning("event=file_damaged path={:?}", path);
           TRY(replace_node_file(disk, directory, name, frame));
         }

@@ -1,5 +1,8 @@
 #include "storage/space_reserve.h"
 
+#include <bit>
+#include <map>
+
 #include "storage/files.h"
 
 namespace vrlog::storage {
@@ -30,6 +33,56 @@ Result<bool> shrink_reserve_file(io::Disk& disk, const std::string& shard_path,
   // A file system reuses the blocks only once their release is durable.
   TRY(file->sync_data());
   return true;
+}
+
+// An exchange leaves the replaced file as a spare, which may be too small for the next write. Two
+// large files then take turns, and the other two serve other node files.
+constexpr int kSpareFileCount = 4;
+
+std::string get_spare_path(const std::string& shard_path, int index) {
+  return fmt::format("{}/reserve-file-{}", shard_path, index);
+}
+
+Result<> fill_spare_files(io::Disk& disk, const std::string& shard_path, std::uint64_t file_size) {
+  constexpr std::uint64_t kMinSize = 16 << 10;
+  constexpr std::uint64_t kMaxSize = 4 << 20;
+  const std::uint64_t size = std::clamp(2 * std::bit_ceil(file_size), kMinSize, kMaxSize);
+  for (int index = 0; index < kSpareFileCount; ++index) {
+    const auto file = TRY(disk.open_file(get_spare_path(shard_path, index),
+                                         {.is_writable = true, .should_create = true}));
+    if (TRY(file->get_size()) < size) TRY(file->allocate_space(size));
+  }
+  return {};
+}
+
+// Zeros follow bytes up to the end of the file. A reader ignores what follows a frame.
+Result<> overwrite_file(io::Disk& disk, const std::string& path, Bytes bytes) {
+  const auto file = TRY(disk.open_file(path, {.is_writable = true}));
+  std::vector<std::uint8_t> content(bytes.begin(), bytes.end());
+  content.resize(std::max<std::uint64_t>(content.size(), TRY(file->get_size())));
+  TRY(file->write_at(0, content));
+  return file->sync_data();
+}
+
+// Replaces the existing file at data_path/name by the smallest spare that holds bytes. It neither
+// allocates nor frees a block. Returns kNoSpace if it has changed nothing.
+Result<> exchange_with_spare(io::Disk& disk, const std::string& data_path, const std::string& name,
+                             Bytes bytes) {
+  std::map<std::uint64_t, std::string> spares;
+  for (int index = 0; index < kSpareFileCount; ++index) {
+    const std::string path = get_spare_path(get_shard_path(data_path, 0), index);
+    if (const auto file = disk.open_file(path, {})) spares[TRY((*file)->get_size())] = path;
+  }
+  const auto no_spare = make_error(ErrorCode::kNoSpace, "no spare file can replace {}", name);
+  const auto spare = spares.lower_bound(bytes.size());
+  if (spare == spares.end()) return no_spare;
+  TRY(overwrite_file(disk, spare->second, bytes));
+  const Result<> exchanged =
+      disk.exchange_paths(spare->second, fmt::format("{}/{}", data_path, name));
+  if (exchanged) TRY(disk.sync_directory(data_path));
+  // No credential or newer format may stay in a spare.
+  TRY(overwrite_file(disk, spare->second, {}));
+  return exchanged || exchanged.error().code == ErrorCode::kIo ? exchanged : no_spare;
 }
 
 }  // namespace
@@ -67,6 +120,7 @@ Result<> replace_node_file(io::Disk& disk, const std::string& data_path, const s
   const std::string reserve_path = get_inode_reserve_path(shard_path) + "-node";
   Result<> result = replace_file(disk, data_path, name, bytes);
   const auto lacks_space = [&] { return !result && result.error().code == ErrorCode::kNoSpace; };
+  if (lacks_space()) result = exchange_with_spare(disk, data_path, name, bytes);
   if (lacks_space()) {
     const auto names = disk.list_directory(reserve_path);
     if (names && !names->empty() &&
@@ -80,6 +134,7 @@ Result<> replace_node_file(io::Disk& disk, const std::string& data_path, const s
   // This takes the inode of the replaced file.
   if (const auto space = disk.get_space(data_path))
     std::ignore = fill_inode_reserve(disk, reserve_path, *space);
+  std::ignore = fill_spare_files(disk, shard_path, bytes.size());
   return result;
 }
 

@@ -40,6 +40,10 @@ class StateMachineHost {
   virtual LeaderEpoch get_min_leader_epoch() const { return {}; }
   // While this is true the state machine refuses requests that add retained data.
   virtual bool is_disk_full() const = 0;
+  // These two depend only on this replica's own disk. The first is about the records of a state
+  // transfer, and the second about a repair that extends a file.
+  virtual bool has_transfer_space() const { return !is_disk_full(); }
+  virtual bool has_repair_space() const { return true; }
   // Once this is true the state machine acknowledges no append, not even a duplicate.
   virtual bool is_sealed() const { return false; }
   // False while the topic's settings may have changed without this node's knowledge.

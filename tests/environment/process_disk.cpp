@@ -197,6 +197,18 @@ Result<> ProcessDisk::rename_path(const std::string& from, const std::string& to
   return {};
 }
 
+Result<> ProcessDisk::exchange_paths(const std::string& first, const std::string& second) {
+  const FileSystem::Location source = file_system_.find_location(first);
+  const FileSystem::Location target = file_system_.find_location(second);
+  if (!source.inode) return make_not_found_error(first);
+  if (!target.inode) return make_not_found_error(second);
+  TRY(begin_operation({Kind::kRename, second}));
+  const auto outcome = std::make_shared<Inode::Outcome>(source.directory.get());
+  source.directory->change_entries({{source.name, target.inode}}, outcome);
+  target.directory->change_entries({{target.name, source.inode}}, outcome);
+  return {};
+}
+
 Result<> ProcessDisk::remove_path(const std::string& path) {
   const FileSystem::Location location = file_system_.find_location(path);
   if (!location.inode) return make_not_found_error(path);

@@ -15,6 +15,7 @@ class ProcessDisk final : public io::Disk {
   Result<std::unique_ptr<io::File>> open_file(const std::string& path,
                                               io::OpenOptions options) override;
   Result<> rename_path(const std::string& from, const std::string& to) override;
+  Result<> exchange_paths(const std::string& first, const std::string& second) override;
   Result<> remove_path(const std::string& path) override;
   Result<> create_directory(const std::string& path) override;
   Result<> sync_directory(const std::string& path) override;

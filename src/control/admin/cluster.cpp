@@ -1,3 +1,4 @@
+#include "control/admin/capacity_status.h"
 #include "control/admin/handlers.h"
 #include "control/policy/formats.h"
 #include "control/policy/health.h"
@@ -257,6 +258,7 @@ Result<Json> get_cluster_status(ClusterView& view, const Arguments& arguments) {
   if (!has_quorum) blockers.emplace_back("the control group has no quorum");
   add_node_status(view, status, blockers);
   add_group_status(view, max_groups, status, blockers);
+  add_capacity_status(view, status);
   status["is_healthy"] = has_quorum && status["live_node_count"] == status["node_count"] &&
                          status["impaired_node_count"] == 0 && status["unhealthy_group_count"] == 0;
   status["is_restart_safe"] = blockers.empty();

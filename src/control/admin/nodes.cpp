@@ -1,3 +1,4 @@
+#include "base/byte_size.h"
 #include "base/log.h"
 #include "control/admin/handlers.h"
 #include "control/policy/health.h"
@@ -5,6 +6,7 @@
 #include "control/policy/permits.h"
 #include "control/policy/redundancy.h"
 #include "control/policy/repair.h"
+#include "control/policy/repair_plan.h"
 #include "control/text.h"
 
 namespace vrlog::control {
@@ -59,6 +61,25 @@ Result<> check_decommission(const ClusterView& view, const std::vector<NodeId>& 
   return {};
 }
 
+// Plans the whole decommission on a copy of the view.
+Result<> check_decommission_space(ClusterView view, const std::vector<NodeId>& nodes) {
+  for (const NodeId node : nodes)
+    view.change_node(node, [](NodeInfo& info) { info.state = NodeState::kDecommissioning; });
+  RepairPlan plan = plan_repairs(view, list_evicted_nodes(view), {}, SIZE_MAX);
+  std::erase_if(plan.unplaced_groups, [&](GroupId group) {
+    const std::vector<NodeId>& targets = view.get_metadata().find_assignment(group)->target_nodes;
+    return std::ranges::find_first_of(targets, nodes) == targets.end();
+  });
+  const SpaceShortfall shortfall = sum_shortfall(view, plan.unplaced_groups);
+  if (shortfall.replica_count == 0) return {};
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "cannot decommission {} {}: {} replicas ({}) fit on no other node of a suitable "
+      "rack, first that of {}; add nodes or disks, free space, or use force",
+      nodes.size() == 1 ? "node" : "nodes", join_values(nodes, ", "), shortfall.replica_count,
+      format_bytes(shortfall.size), view.format_group(shortfall.first_group));
+}
+
 // Marks all of nodes or none, so that no replica moves from one of them to another.
 Result<> start_decommission(ClusterView& view, std::vector<NodeId> nodes, bool is_forced) {
   std::erase_if(nodes, [&](NodeId node) {
@@ -66,6 +87,7 @@ Result<> start_decommission(ClusterView& view, std::vector<NodeId> nodes, bool i
   });
   if (nodes.empty()) return {};
   TRY(check_decommission(view, nodes, is_forced));
+  if (!is_forced) TRY(check_decommission_space(view, nodes));
   for (const NodeId node : nodes)
     view.change_node(node, [](NodeInfo& info) { info.state = NodeState::kDecommissioning; });
   repair_assignments(view, is_forced ? nodes : std::vector<NodeId>());

@@ -90,12 +90,14 @@ bool is_read_operation(std::string_view name) {
   return operation && operation->kind == kRead;
 }
 
+bool is_read_only_operation(std::string_view name) {
+  return is_read_operation(name) || name == "rebalance.plan" || name == "rebalance.status";
+}
+
 std::vector<ChangeSubject> list_change_subjects(std::string_view name,
                                                 const std::string& arguments_json) {
   const Result<Json> json = parse_json(arguments_json);
-  if (is_read_operation(name) || !json || !json->is_object() || name == "rebalance.plan" ||
-      name == "rebalance.status")
-    return {};
+  if (is_read_only_operation(name) || !json || !json->is_object()) return {};
   const auto get_argument = [&](const char* key) { return json->value(key, Json()); };
   const std::string_view family = name.substr(0, name.find('.'));
   if (family == "upgrade" || family == "rebalance") return {std::string(family)};

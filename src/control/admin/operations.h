@@ -21,6 +21,8 @@ enum class OperationKind : std::uint8_t {
 inline constexpr std::string_view kEndedProcessPrefix = "a later change has ended the ";
 
 bool is_read_operation(std::string_view name);
+// Also true for the operations that change nothing but need the control primary.
+bool is_read_only_operation(std::string_view name);
 
 struct RackName {
   std::string value;

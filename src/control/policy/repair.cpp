@@ -1,15 +1,11 @@
 #include "control/policy/repair.h"
 
 #include "base/log.h"
-#include "control/policy/layout.h"
-#include "control/policy/permits.h"
+#include "control/policy/repair_plan.h"
 #include "vsr/wait_reasons.h"
 
 namespace vrlog::control {
 namespace {
-
-// Bounds the time for which one call occupies the event loop.
-constexpr std::size_t kMaxRepairCount = 256;
 
 // A hidden setting of kControlTopic, which every format version can store. Its value is the
 // registration that was lost.
@@ -31,74 +27,6 @@ void forget_returned_nodes(ClusterView& view) {
       erased_count += topic.settings.erase(make_lost_node_key(id));
   }
   if (erased_count > 0) view.change_metadata({.topics = {std::move(topic)}});
-}
-
-// Returns whether move replaces no failed node, and a node that is down or full for the moment
-// would spread the group over more racks than one that move adds.
-bool should_await_better_rack(const ClusterView& view, const Layout& layout, const Move& move,
-                              const std::set<NodeId>& evicted_nodes,
-                              const std::vector<NodeId>& unusable_nodes) {
-  const auto is_failed = [&](NodeId node) {
-    return evicted_nodes.contains(node) &&
-           view.get_metadata().find_node(node)->state == NodeState::kActive;
-  };
-  const auto count_in_rack = [&](NodeId node) {
-    return layout.count_in_rack(move.new_targets, layout.get_rack_index(node));
-  };
-  const auto has_better_rack = [&](NodeId target) {
-    return std::ranges::count(move.old_targets, target) == 0 &&
-           std::ranges::any_of(unusable_nodes, [&](NodeId node) {
-             return std::ranges::count(move.new_targets, node) == 0 &&
-                    count_in_rack(node) + 1 < count_in_rack(target);
-           });
-  };
-  return std::ranges::none_of(move.old_targets, is_failed) &&
-         std::ranges::any_of(move.new_targets, has_better_rack);
-}
-
-std::set<NodeId> list_evicted_nodes(const ClusterView& view) {
-  std::set<NodeId> nodes;
-  for (const auto& [id, node] : view.get_metadata().nodes) {
-    if (node->state != NodeState::kActive || is_lost(view, *node)) nodes.insert(id);
-  }
-  std::optional<std::set<std::string>> down_racks;
-  for (const NodeId node : view.get_down_nodes()) {
-    if (view.now - view.get_observation(node).liveness_change_time <
-        view.options.rereplication_delay)
-      continue;
-    if (!down_racks) down_racks = list_down_racks(view);
-    if (!down_racks->contains(view.get_metadata().find_node(node)->rack)) nodes.insert(node);
-  }
-  return nodes;
-}
-
-std::vector<NodeId> repair_targets(const ClusterView& view, const Layout& layout,
-                                   std::vector<NodeId> targets, std::size_t replica_count,
-                                   const std::set<NodeId>& evicted_nodes,
-                                   const std::set<NodeId>& avoided_nodes = {}) {
-  const auto get_removal_priority = [&](NodeId node) {
-    const std::optional<std::size_t> index = layout.find_ring_index(node);
-    return std::tuple(evicted_nodes.contains(node), !view.is_up(node), node != targets.front(),
-                      layout.count_in_rack(targets, layout.get_rack_index(node)),
-                      index ? layout.ring[*index].groups.size() : SIZE_MAX);
-  };
-  while (targets.size() > replica_count) {
-    targets.erase(std::ranges::max_element(targets, {}, get_removal_priority));
-  }
-  for (NodeId& target : targets) {
-    if (!evicted_nodes.contains(target)) continue;
-    std::vector<NodeId> remaining = targets;
-    std::erase_if(remaining, [&](NodeId node) { return evicted_nodes.contains(node); });
-    target = layout.choose_additional_node(remaining, avoided_nodes).value_or(target);
-  }
-  while (targets.size() < replica_count) {
-    const std::optional<NodeId> node = layout.choose_additional_node(targets, avoided_nodes);
-    if (!node) break;
-    targets.push_back(*node);
-  }
-  // An even number of members tolerates no more failures than one fewer.
-  if (targets.size() % 2 == 0) targets.pop_back();
-  return targets;
 }
 
 bool is_decommissioned(const ClusterView& view, NodeId node) {
@@ -140,8 +68,9 @@ void replace_lost_coordinators(ClusterView& view, const std::set<NodeId>& evicte
     // A survivor has the last copy, even if it is down or being decommissioned.
     std::set<NodeId> replaced_nodes = evicted_nodes;
     std::erase_if(replaced_nodes, std::not_fn(is_retired));
-    assignment.target_nodes = repair_targets(view, Layout(view, group.topic), old_nodes,
-                                             old_nodes.size(), replaced_nodes);
+    Layout layout(view, group.topic);
+    assignment.target_nodes = repair_targets(view, layout, layout.find_or_add_group(view, group),
+                                             old_nodes, old_nodes.size(), replaced_nodes);
     if (std::ranges::any_of(assignment.target_nodes, is_retired)) continue;
     // The lost members may have started the next epoch without a report.
     format::Membership membership{.epoch = assignment.membership.epoch + 2};
@@ -178,54 +107,33 @@ std::set<std::string> list_down_racks(const ClusterView& view) {
   return down_racks;
 }
 
-std::size_t repair_assignments(ClusterView& view, const std::vector<NodeId>& forced_nodes) {
-  forget_returned_nodes(view);
-  const ClusterMetadata& metadata = view.get_metadata();
-  const std::set<NodeId> evicted_nodes = list_evicted_nodes(view);
-  replace_lost_coordinators(view, evicted_nodes);
-  const auto is_evicted = [&](NodeId node) { return evicted_nodes.contains(node); };
-  std::vector<NodeId> unusable_nodes = list_data_nodes(metadata);
-  std::erase_if(unusable_nodes, [&](NodeId node) {
-    return is_evicted(node) ||
-           !(view.is_down(node) || view.get_observation(node).report.is_disk_full);
-  });
-  std::map<TopicId, Layout> layouts;
-  std::set<NodeId> permit_holders;
-  for (const auto& [id, node] : metadata.nodes) {
-    if (has_permit(metadata, id)) permit_holders.insert(id);
+std::set<NodeId> list_evicted_nodes(const ClusterView& view) {
+  std::set<NodeId> nodes;
+  for (const auto& [id, node] : view.get_metadata().nodes) {
+    if (node->state != NodeState::kActive || is_lost(view, *node)) nodes.insert(id);
   }
-  std::vector<Move> moves;
-  metadata.for_each_group([&](GroupId group, const Assignment& assignment) {
-    const std::vector<NodeId>& old_targets = assignment.target_nodes;
-    const std::size_t replica_count = metadata.find_topic(group.topic)->replica_count;
-    if (old_targets.size() == replica_count && std::ranges::none_of(old_targets, is_evicted))
-      return;
-    // A group with no primary cannot change its members, and its last copies must stay where they
-    // are.
-    if (moves.size() == kMaxRepairCount || view.find_serving_report(group) == nullptr) return;
-    Layout& layout = layouts.try_emplace(std::min(group.topic, kFirstUserTopic), view, group.topic)
-                         .first->second;
-    std::vector<NodeId> targets =
-        repair_targets(view, layout, old_targets, replica_count, evicted_nodes);
-    if (!find_move_blocker(view, {group, old_targets, targets}).empty())
-      targets =
-          repair_targets(view, layout, old_targets, replica_count, evicted_nodes, permit_holders);
-    if (targets == old_targets || !can_change_targets(view, assignment, targets)) return;
-    const bool is_forced =
-        std::ranges::find_first_of(old_targets, forced_nodes) != old_targets.end();
-    const Move move{group, old_targets, targets};
-    if (!find_move_blocker(view, move).empty() ||
-        (!is_forced && should_await_better_rack(view, layout, move, evicted_nodes, unusable_nodes)))
-      return;
-    // A layout has no sealed groups.
-    if (!assignment.is_sealed) {
-      const auto position = std::ranges::lower_bound(layout.groups, group, {}, &Layout::Group::id);
-      layout.set_targets(position - layout.groups.begin(), targets);
-    }
-    moves.push_back(move);
-  });
-  view.change_targets(moves);
-  return moves.size();
+  std::optional<std::set<std::string>> down_racks;
+  for (const NodeId node : view.get_down_nodes()) {
+    if (view.now - view.get_observation(node).liveness_change_time <
+        view.options.rereplication_delay)
+      continue;
+    if (!down_racks) down_racks = list_down_racks(view);
+    if (!down_racks->contains(view.get_metadata().find_node(node)->rack)) nodes.insert(node);
+  }
+  return nodes;
+}
+
+void prepare_repairs(ClusterView& view) {
+  forget_returned_nodes(view);
+  replace_lost_coordinators(view, list_evicted_nodes(view));
+}
+
+std::size_t repair_assignments(ClusterView& view, const std::vector<NodeId>& forced_nodes) {
+  prepare_repairs(view);
+  const RepairPlan plan = plan_repairs(view, list_evicted_nodes(view), forced_nodes);
+  view.repair_shortfall = sum_shortfall(view, plan.unplaced_groups);
+  view.change_targets(plan.moves);
+  return plan.moves.size();
 }
 
 void record_lost_nodes(ClusterView& view, const std::vector<NodeId>& nodes) {

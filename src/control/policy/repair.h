@@ -13,11 +13,16 @@ bool can_change_targets(const ClusterView& view, const Assignment& assignment,
 // operator's confirmation.
 std::set<std::string> list_down_racks(const ClusterView& view);
 
+// Returns the nodes that are being decommissioned or have been down for too long.
+std::set<NodeId> list_evicted_nodes(const ClusterView& view);
+
+// Makes the changes that precede plan_repairs. It takes no time for each user partition.
+void prepare_repairs(ClusterView& view);
+
 // Replaces targets that are being decommissioned or have been down for too long, and brings groups
-// to their topic's replica count. Returns how many groups changed; one call changes a bounded
-// number.
-// Unless it moves a group off one of forced_nodes, a planned change waits for a down or full node
-// of a better rack.
+// to their topic's replica count, as far as space allows. Returns how many groups changed; one call
+// changes a bounded number. Unless it moves a group off one of forced_nodes, a planned change waits
+// for a down or full node of a better rack.
 std::size_t repair_assignments(ClusterView& view, const std::vector<NodeId>& forced_nodes = {});
 
 // Their replicas are rebuilt without rereplication_delay, until they return.

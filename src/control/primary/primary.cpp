@@ -201,7 +201,7 @@ void Primary::supervise_cluster() {
   // Plans need the reports of all nodes that are up.
   if (observation_start_time_) return;
   advance_format_change(view_);
-  advance_rebalance(view_);
+  apply_rebalance_step(view_, plan_rebalance_step(view_));
   if (view_.now >= next_repair_time_) {
     next_repair_time_ = view_.now + kRepairInterval;
     repair_assignments(view_);

@@ -104,6 +104,14 @@ class LinuxDisk final : public Disk {
     return {};
   }
 
+  Result<> exchange_paths(const std::string& first, const std::string& second) override {
+    const int status =
+        ::renameat2(AT_FDCWD, first.c_str(), AT_FDCWD, second.c_str(), RENAME_EXCHANGE);
+    if (status != 0 && (errno == EINVAL || errno == ENOSYS || errno == EXDEV))
+      return make_error(ErrorCode::kUnavailable, "path={} cannot be exchanged", second);
+    return check_status(status, "exchange", second);
+  }
+
   Result<> remove_path(const std::string& path) override { return remove_path_gradually(path); }
 
   Result<> create_directory(const std::string& path) override {

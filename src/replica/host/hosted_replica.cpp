@@ -244,6 +244,7 @@ void HostedReplica::pin_entry_cache(std::size_t snapshot_size) {
 
 void HostedReplica::request_state_transfer(NodeId donor) {
   if (is_closed() || is_suspended_ || transfer_ || replica_.get_fork()) return;
+  if (is_move_short_of_space()) return;
   // No majority waits for a learner, and the syncs of many transfers that end together delay the
   // WAL.
   const bool is_learner = replica_.get_role() == vsr::Role::kLearner;

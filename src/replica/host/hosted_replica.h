@@ -139,6 +139,12 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   }
   bool has_node_failed(NodeId node) override { return context_.owner.has_node_failed(node); }
   bool is_applying_paused() const;
+  // A copy for a move or a rebuild leaves the last space of a disk to the members on it.
+  bool is_move_short_of_space() const {
+    return context_.store.is_disk_nearly_full() &&
+           replica_.get_durable_state().group.topic >= kFirstUserTopic &&
+           replica_.get_membership().find_member(context_.options.node_id) == nullptr;
+  }
 
   // vsr::StateMachineHost
   void propose_command(Buffer body, std::uint32_t offset_count,
@@ -148,6 +154,13 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   FormatVersion get_format_version() const override { return replica_.get_format_version(); }
   bool is_disk_full() const override {
     return context_.store.is_disk_full() || replica_.depends_on_full_peer();
+  }
+  bool has_transfer_space() const override {
+    return !context_.store.is_disk_full() && !is_move_short_of_space();
+  }
+  // Only its repair makes a primary's records readable.
+  bool has_repair_space() const override {
+    return !context_.store.is_disk_full() || replica_.get_role() == vsr::Role::kPrimary;
   }
   bool is_sealed() const override { return replica_.is_sealed(); }
   bool has_current_settings() const override { return get_time() < context_.settings_deadline; }

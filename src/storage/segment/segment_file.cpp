@@ -118,7 +118,7 @@ Result<> sync_segment_directory(io::Disk& disk, const std::string& segment_path)
 Result<> remove_segments(io::Disk& disk, const std::vector<SegmentName>& names) {
   if (names.empty()) return {};
   for (const SegmentName& name : names) {
-    if (name.layout == kBlockLayout) TRY(remove_tree(disk, name.get_copy_path()));
+    TRY(remove_tree(disk, name.get_copy_path()));
     TRY(remove_tree(disk, name.get_tail_path()));
     TRY(remove_tree(disk, name.get_patch_path()));
     TRY(remove_tree(disk, name.get_index_path()));

@@ -47,7 +47,7 @@ struct SegmentName {
 
   std::string get_data_path() const;
   std::string get_index_path() const;
-  // Names the successor of a file of layout 3 until it is complete.
+  // Names the successor of a file until it is complete.
   std::string get_copy_path() const;
   // Name the files of saved_pages.h: that of appends, and that of repairs.
   std::string get_tail_path() const;

@@ -63,6 +63,8 @@ SegmentLog::SegmentLog(GroupId group, std::string directory, SegmentCache& cache
 std::vector<Offset> SegmentLog::list_base_offsets() const {
   std::vector<Offset> offsets = table_.list_base_offsets();
   offsets.insert(std::ranges::lower_bound(offsets, table_.get_start()), table_.get_start());
+  if (const std::optional<Offset> offset = trimmer_.find_new_base_offset())
+    offsets.insert(std::ranges::lower_bound(offsets, *offset), *offset);
   return offsets;
 }
 
@@ -73,6 +75,7 @@ void SegmentLog::close_segments(Task on_closed) {
   repairer_.stop_repairing();
   writer_.stop_writing();
   compressor_.stop_rewriting();
+  trimmer_.stop_trimming();
   writer_.wait_for_job([this, on_closed = std::move(on_closed)]() mutable {
     // A read can store an index that it rebuilt.
     reader_.wait_for_jobs([this, on_closed = std::move(on_closed)]() mutable {

@@ -2,6 +2,7 @@
 
 #include "storage/segment/segment_recovery.h"
 #include "storage/segment/segment_repairer.h"
+#include "storage/segment/segment_trimmer.h"
 
 namespace vrlog::storage {
 
@@ -21,6 +22,7 @@ class SegmentLog {
   SegmentRecovery& get_recovery() { return recovery_; }
   SegmentRetention& get_retention() { return retention_; }
   const SegmentRetention& get_retention() const { return retention_; }
+  SegmentTrimmer& get_trimmer() { return trimmer_; }
   SegmentRepairer& get_repairer() { return repairer_; }
   const SegmentRepairer& get_repairer() const { return repairer_; }
   // Starts no more writes or deletions, and reports when those in flight have ended.
@@ -29,7 +31,7 @@ class SegmentLog {
   // Only retention raises the start, never a missing file: peers delete their records below it.
   OffsetInterval get_range() const { return {retention_.get_committed_start(), table_.get_end()}; }
   const SegmentTable& get_table() const { return table_; }
-  // Includes the start, at which a repair may begin a segment.
+  // Includes the start, at which a repair or a trim may begin a segment.
   std::vector<Offset> list_base_offsets() const;
   std::size_t get_segment_count() const { return table_.get_segment_count(); }
   // Returns the size of the files and the unwritten batches. The first call starts measuring the
@@ -97,6 +99,7 @@ class SegmentLog {
   SegmentParts parts_{cache_,  listener_,           table_,     writer_, damage_,
                       reader_, *maintenance_queue_, compressor_};
   SegmentRetention retention_{parts_};
+  SegmentTrimmer trimmer_{parts_, retention_};
   SegmentRepairer repairer_{parts_};
   DamageMarkers damage_markers_{parts_};
   SegmentRecovery recovery_{*this, parts_, retention_, damage_markers_};
