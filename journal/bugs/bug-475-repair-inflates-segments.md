@@ -9,7 +9,7 @@
 - **Test:** `tests/process/disks/test_repair_inflates_segments.py`.
 - **Cost:** a file that an earlier release has repaired keeps its layout until it expires.
 
-## Open: a repair continues below `min_free_space`
+## A repair continued below `min_free_space`
 
 The first fix also refused to extend a file on a full disk. That part is undone, because it was worse than the bug.
 
@@ -17,5 +17,7 @@ The first fix also refused to extend a file on a full disk. That part is undone,
 - **Symptom:** with all disks below `min_free_space`, a primary with one missing or truncated segment served none of that
   segment's records, although both backups had them. Release 1.4.0 repairs the file and serves.
 - **Cause:** only the repair makes those records readable: damage causes no handover, and all members were equally full.
-- **Test:** `test_primary_repairs_while_all_disks_are_full`. `test_repair_waits_for_space` is the expected failure of what remains.
-- **Not tried:** a wait on backups only. It also needs a move of a damaged replica, or that replica cannot leave its full disk.
+- **Second fix:** only a replica that is not the primary waits, and only if the damage reaches the end of its segment, as that of a
+  missing or truncated file does. Damage inside a file is still repaired at once.
+- **Tests:** `test_primary_repairs_while_all_disks_are_full` and `test_repair_waits_for_space`.
+- **Cost:** a damaged backup cannot move to another disk of its node, so it waits until other replicas have left the full one.

@@ -4,12 +4,10 @@ import pytest
 
 from harness.commands import wait_until
 from harness.scenarios.full_disks import keep_disks_full
-from harness.symptoms import check_symptom
 
 pytestmark = pytest.mark.bug(479)
 
 
-@pytest.mark.known_bug(479, is_race=True)
 def test_metadata_is_applied_without_free_blocks(start_fault_cluster):
     def get_version(node_id):
         return cluster.call_node(node_id, "node.status").get("metadata_version", 0)
@@ -20,5 +18,4 @@ def test_metadata_is_applied_without_free_blocks(start_fault_cluster):
             cluster.run_admin("topic", "alter", "events", f"--config=retention.ms={10**10 + index}",
                               node_id=1)
             expected_version = get_version(1)
-            with check_symptom():
-                wait_until(lambda: get_version(3) >= expected_version, "the metadata", 3)
+            wait_until(lambda: get_version(3) >= expected_version, "the metadata")

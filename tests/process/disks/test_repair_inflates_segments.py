@@ -12,7 +12,6 @@ from harness.scenarios.checkpoints import wait_for_checkpoint
 from harness.scenarios.formats import revert_to_format
 from harness.scenarios.segment_damage import OPTIONS, fill_segments, list_segments
 from harness.scenarios.two_disks import set_available_size
-from harness.symptoms import check_symptom
 
 pytestmark = pytest.mark.bug(475)
 
@@ -54,7 +53,6 @@ def test_lost_segments_keep_their_layouts(start_fault_cluster, loss):
     assert cluster.consume_lines("events") == lines
 
 
-@pytest.mark.known_bug(475)
 @pytest.mark.parametrize("format_version", [5, 6])
 def test_repair_waits_for_space(start_fault_cluster, format_version):
     cluster = start_fault_cluster(disk_size=DISK_SIZE, shard_count=1,
@@ -69,8 +67,7 @@ def test_repair_waits_for_space(start_fault_cluster, format_version):
     wait_until(lambda: lost_path.exists()
                or re.search("event=repair_waiting .*the disk is full", cluster.read_log(3)),
                "a started or refused repair")
-    with check_symptom():
-        assert not lost_path.exists()
+    assert not lost_path.exists()
     (cluster.disks[3].mount_point / "filler").unlink()
     wait_for_repair(cluster)
 
