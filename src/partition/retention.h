@@ -8,6 +8,7 @@
 #include "partition/partition_state.h"
 #include "partition/requests.h"
 #include "partition/topic_config.h"
+#include "vsr/state_machine.h"
 
 // The primary's policy for sealing segments and for expiring records and producers.
 namespace vrlog::partition {

@@ -19,6 +19,8 @@ FaultClusterOptions make_options(std::uint32_t node_count, std::uint32_t rack_co
   options.node_options.storage.wal_size = kMiB;
   options.node_options.storage.min_available_bytes = kMiB;
   options.node_options.storage.reserve_file_size = 64 << 10;
+  // The chunks in flight must be small against min_available_bytes, as they are by default.
+  options.node_options.transfer_chunk_size = kValueSize;
   options.node_options.control.rereplication_delay = 5s;
   return options;
 }
@@ -235,7 +237,7 @@ TEST_P(FullCluster, IsRescuedByMoreDisks) {
     files.create_directories("/disk-2");
     TestNode& test_node = cluster.get_node(node);
     test_node.options.data_directories = {"/data", "/disk-2"};
-    require_value(storage::allow_formatting(test_node.machine.start_process().get_loop().get_disk(),
+    ASSERT_TRUE(storage::allow_formatting(test_node.machine.start_process().get_loop().get_disk(),
                                             "/disk-2"));
     cluster.start_nodes({node});
     cluster.run_for(5s);

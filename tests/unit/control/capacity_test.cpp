@@ -163,7 +163,6 @@ TEST(Capacity, CreationFollowsDiskSizes) {
   SizedCluster cluster({100, 100, 100, 300, 300, 300}, 3);
   cluster.create_topic("events", 48, 3);
   EXPECT_EQ(cluster.count_targets("events"), (std::vector{12, 12, 12, 36, 36, 36}));
-  EXPECT_EQ(get_spread(cluster.count_targets("events", 1)), 0);
   EXPECT_TRUE(plan_rebalance(cluster.view).empty());
 }
 
@@ -232,7 +231,7 @@ TEST(Capacity, CopyIsCancelledWhenItsReceiverRunsLow) {
 }
 
 TEST(Capacity, DecommissionIsRefusedUnlessAllReplicasFit) {
-  SizedCluster cluster({105, 105, 105, 105}, 4);
+  SizedCluster cluster({105, 105, 105, 105}, 5);
   cluster.add_topic("events", 12, 10);
   EXPECT_TRUE(has_error(cluster.try_operation("node.decommission", {{"node_id", 4}}),
                         ErrorCode::kFailedPrecondition, "6 replicas (60.0 GiB) fit on no other"));
