@@ -75,6 +75,27 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: Less than 15% of the data file system is available.}
+      - alert: VrlogDiskFillingUp
+        expr: vrlog_disk_seconds_until_full < 3 * 24 * 3600
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "At the present rate {{ $labels.data_directory }} is full in {{ $value | humanizeDuration }}."
+      - alert: VrlogRebuildLacksSpace
+        expr: vrlog_cluster_rebuild_shortfall_bytes > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "Replicas cannot be rebuilt without {{ $value | humanize1024 }}B more disk space."}
+      - alert: VrlogNodeLossWouldNotFit
+        expr: vrlog_cluster_node_loss_shortfall_bytes > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "A rebuild of the largest node would lack {{ $value | humanize1024 }}B."}
+      - alert: VrlogRackLossWouldNotFit
+        expr: vrlog_cluster_rack_loss_shortfall_bytes > 0
+        for: 30m
+        labels: {severity: info}
+        annotations: {summary: "A rebuild of the largest rack would lack {{ $value | humanize1024 }}B."}
       - alert: VrlogReplicaForked
         expr: vrlog_forked_replicas > 0
         labels: {severity: critical}

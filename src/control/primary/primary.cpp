@@ -10,16 +10,15 @@
 #include "control/policy/formats.h"
 #include "control/policy/history.h"
 #include "control/policy/permits.h"
-#include "control/policy/rebalance.h"
 #include "control/policy/repair.h"
 #include "control/policy/topic_lifecycle.h"
 
 namespace vrlog::control {
 namespace {
 
-constexpr Duration kRepairInterval = 500ms;
+constexpr Duration kDecommissionInterval = 500ms;
 constexpr Duration kWitnessInterval = 10s;
-// In a larger cluster, a read runs on a copy of the view off the event loop.
+// With more nodes or groups, a read runs on a copy of the view off the event loop.
 constexpr std::size_t kMaxInlineReadNodeCount = 32;
 // In a large cluster, the requests of kProposalInterval share one round of the control group.
 constexpr Duration kProposalInterval = 20ms;
@@ -110,17 +109,10 @@ void Primary::handle_admin(NodeId caller, const AdminRequest& request,
   refresh_view();
   if (history_guard_.is_behind())
     return on_reply(Failure{FailureCode::kUnavailable, history_guard_.describe_problem()});
-  if (view_.get_metadata().nodes.size() > kMaxInlineReadNodeCount &&
-      is_read_operation(request.operation)) {
-    worker_->submit_job(
-        [view = view_, request](io::Disk&) mutable {
-          return run_operation(view, request.operation, request.arguments_json);
-        },
-        [this, on_reply = std::move(on_reply)](const Result<std::string>& result) mutable {
-          finish_admin(make_admin_reply(result), 0, std::move(on_reply));
-        });
-    return;
-  }
+  view_.defers_planning = view_.get_metadata().nodes.size() > kMaxInlineReadNodeCount ||
+                          view_.count_groups() > ViewWorker::kGroupsPerIteration;
+  if (view_.defers_planning && is_read_only_operation(request.operation))
+    return answer_from_copy(request, 0, std::move(on_reply));
   const MetadataVersion old_version = view_.get_metadata().version;
   if (change_fence_.is_outdated(view_.get_metadata(), request)) {
     return finish_admin(AdminReply{.version = old_version, .is_outdated = true}, 0,
@@ -136,13 +128,29 @@ void Primary::handle_admin(NodeId caller, const AdminRequest& request,
     change_fence_.record_change(view_.get_metadata(), request);
     log_info("event=admin_change operation={:?} metadata_version={}", request.operation, version);
   }
-  finish_admin(make_admin_reply(result), version - old_version, std::move(on_reply));
+  if (result && view_.defers_planning && request.operation == "rebalance.start") {
+    answer_from_copy({.operation = "rebalance.plan", .arguments_json = "{}"}, version - old_version,
+                     std::move(on_reply));
+  } else {
+    finish_admin(make_admin_reply(result), version - old_version, std::move(on_reply));
+  }
   // A node that polls for a permit can wait for the next broadcast.
   if (version != old_version || !request.operation.starts_with("permit.")) {
     wait_for_commit(lifetime_.guard_callback([this, caller](vsr::Outcome outcome) {
       if (outcome == vsr::Outcome::kCompleted) send_deferred_deltas(caller);
     }));
   }
+}
+
+void Primary::answer_from_copy(const AdminRequest& request, std::uint64_t delta_count,
+                               Function<void(ReplyBody)> on_reply) {
+  reader_.submit_job([this, request, delta_count,
+                      on_reply = std::move(on_reply)](ClusterView& copy) mutable -> Task {
+    return [this, delta_count, on_reply = std::move(on_reply),
+            result = run_operation(copy, request.operation, request.arguments_json)]() mutable {
+      finish_admin(make_admin_reply(result), delta_count, std::move(on_reply));
+    };
+  });
 }
 
 ReplyBody Primary::make_admin_reply(const Result<std::string>& result) const {
@@ -201,10 +209,9 @@ void Primary::supervise_cluster() {
   // Plans need the reports of all nodes that are up.
   if (observation_start_time_) return;
   advance_format_change(view_);
-  apply_rebalance_step(view_, plan_rebalance_step(view_));
-  if (view_.now >= next_repair_time_) {
-    next_repair_time_ = view_.now + kRepairInterval;
-    repair_assignments(view_);
+  planner_.handle_tick();
+  if (view_.now >= next_decommission_time_) {
+    next_decommission_time_ = view_.now + kDecommissionInterval;
     finish_decommissions(view_);
   }
   if (view_.now >= next_witness_time_) {

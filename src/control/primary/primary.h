@@ -5,6 +5,7 @@
 #include "control/primary/broadcast_schedule.h"
 #include "control/primary/change_fence.h"
 #include "control/primary/history_guard.h"
+#include "control/primary/placement_planner.h"
 #include "control/primary/send_queue.h"
 #include "control/primary/state_machine.h"
 #include "control/transport.h"
@@ -91,6 +92,9 @@ class Primary {
     view_.topic_timers.wall_time = loop_.get_wall_time();
     view_.entry_format_version = host_.get_format_version();
   }
+  // Runs a request that changes nothing off the event loop.
+  void answer_from_copy(const AdminRequest& request, std::uint64_t delta_count,
+                        Function<void(ReplyBody)> on_reply);
   ReplyBody make_admin_reply(const Result<std::string>& result) const;
   // Sends reply once the metadata that it was computed from is known to be committed.
   void finish_admin(ReplyBody reply, std::uint64_t delta_count, Function<void(ReplyBody)> on_reply);
@@ -123,7 +127,7 @@ class Primary {
   bool is_confirming_quorum_ = false;
   // Nodes that have no session are unknown until session_timeout after this, and then down.
   std::optional<MonotonicTime> observation_start_time_;
-  MonotonicTime next_repair_time_;
+  MonotonicTime next_decommission_time_;
 
   std::map<NodeId, Session> sessions_;
   std::map<net::ConnectionId, NodeId> nodes_by_connection_;
@@ -145,7 +149,11 @@ class Primary {
   MonotonicTime broadcast_time_ = MonotonicTime::max();
   std::unique_ptr<io::Timer> broadcast_timer_;
   SendQueue sends_{loop_};
-  std::unique_ptr<io::DiskQueue> worker_ = loop_.create_disk_queue(io::DiskPriority::kRead);
+  ViewWorker reader_{loop_, view_};
+  PlacementPlanner planner_{
+      loop_, view_,
+      [this] { return has_quorum() && !history_guard_.is_behind() && !observation_start_time_; },
+      [this] { schedule_proposal(); }};
   Lifetime lifetime_;
 };
 

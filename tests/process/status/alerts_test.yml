@@ -46,6 +46,10 @@ tests:
       - {series: 'vrlog_consumer_group_lag_records{group="a"}', values: 1000x60 2000000x1600}
       - {series: vrlog_disk_failed, values: 0x60 1x1600}
       - {series: vrlog_disk_full, values: 0x60 1x1600}
+      - {series: vrlog_disk_seconds_until_full, values: 300000x60 200000x1600}
+      - {series: vrlog_cluster_rebuild_shortfall_bytes, values: 0x60 1x1600}
+      - {series: vrlog_cluster_node_loss_shortfall_bytes, values: 0x60 1x1600}
+      - {series: vrlog_cluster_rack_loss_shortfall_bytes, values: 0x60 1x1600}
       - {series: 'vrlog_node_problem{fails_appends="true"}', values: 0x60 1x1600}
       - {series: 'vrlog_node_problem{fails_appends="false"}', values: 0x60 1x1600}
       - {series: vrlog_disk_size_bytes, values: 100x1661}
@@ -69,4 +73,4 @@ tests:
       - {series: vrlog_certificate_expiry_timestamp_seconds, values: 2600000x1661}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 1h, exp_samples: []}
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 1d3h, exp_samples: [{value: 21}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 1d3h, exp_samples: [{value: 25}]}
