@@ -42,7 +42,6 @@ def test_upgrade_omits_disk_that_hangs_after_preflight(paused_cluster):
     assert cluster.get_pid(1) != process_id
 
 
-@pytest.mark.known_bug(4004, is_race=True)
 def test_node_stops_after_cancelled_upgrade(paused_cluster):
     cluster, idle_disk = paused_cluster
     with idle_disk.block_writes():
@@ -51,6 +50,22 @@ def test_node_stops_after_cancelled_upgrade(paused_cluster):
         command.kill()
         command.communicate()
         os.kill(cluster.get_pid(1), signal.SIGTERM)
+        wait_until(lambda: "event=process_draining" in cluster.read_log(1), "the drain")
+
+
+@pytest.mark.known_bug(4004)
+def test_node_serves_after_failed_upgrade(paused_cluster):
+    """The command and the old process report the failure, but no process takes over."""
+    cluster, idle_disk = paused_cluster
+    process_id = cluster.get_pid(1)
+    with idle_disk.block_writes():
+        command = start_upgrade(cluster, 1, VRLOG, "--catch-up-timeout=1ms")
+        wait_for_preflight(cluster)
+        cluster.run_admin("upgrade", "resume")
+        output, _ = command.communicate(timeout=120)
+        assert command.returncode == 1 and "after SIGKILL" in output, output
+        wait_until(lambda: not os.path.exists(f"/proc/{process_id}/exe"), "the exit")
+        result = cluster.run_admin("node", "status", "--timeout=2s", node_id=1,
+                                   expected_status=None)
         with check_symptom():
-            wait_until(lambda: "event=process_draining" in cluster.read_log(1), "the drain",
-                       timeout=3)
+            assert result.returncode == 0
