@@ -19,8 +19,10 @@ FaultClusterOptions make_options(std::uint32_t node_count, std::uint32_t rack_co
   options.node_options.storage.wal_size = kMiB;
   options.node_options.storage.min_available_bytes = kMiB;
   options.node_options.storage.reserve_file_size = 64 << 10;
-  // The chunks in flight must be small against min_available_bytes, as they are by default.
+  // The chunks and cached entries in flight must be small against min_available_bytes, as they are
+  // by default.
   options.node_options.transfer_chunk_size = kValueSize;
+  options.node_options.entry_cache_size = 2 * kValueSize;
   options.node_options.control.rereplication_delay = 5s;
   return options;
 }
@@ -217,9 +219,11 @@ TEST_P(FullCluster, IsRescuedByEmptyLargerDisks) {
     cluster.start_nodes({node});
     cluster.wait_until(
         [&] {
-          const Result<Json> status = cluster.try_admin(node, "cluster.status");
-          return status && status->at("live_node_count") == 3 &&
-                 status->at("nodes").at(node - 1).at("lagging_replica_count") == 0;
+          const Json replicas = cluster.call_admin(node, "node.status").at("replicas");
+          return replicas.size() == kPartitionCount + 2 &&
+                 std::ranges::all_of(replicas, [](const Json& replica) {
+                   return replica.at("role") == "primary" || replica.at("role") == "backup";
+                 });
         },
         "the refill");
   }
@@ -238,7 +242,7 @@ TEST_P(FullCluster, IsRescuedByMoreDisks) {
     TestNode& test_node = cluster.get_node(node);
     test_node.options.data_directories = {"/data", "/disk-2"};
     ASSERT_TRUE(storage::allow_formatting(test_node.machine.start_process().get_loop().get_disk(),
-                                            "/disk-2"));
+                                          "/disk-2"));
     cluster.start_nodes({node});
     cluster.run_for(5s);
   }

@@ -107,8 +107,14 @@ void adapt_plan_to_small_disks(Plan& plan, environment::Random& random) {
   plan.node.control.rereplication_delay = 1s;
   plan.node.storage.min_available_bytes = 256 << 10;
   plan.node.storage.reserve_file_size = 16 << 10;
-  // One chunk is as small against min_available_bytes as with the default settings.
+  // What is in flight or in memory must be small against min_available_bytes, as it is by default.
   plan.node.transfer_chunk_size = 4 << 10;
+  plan.node.entry_cache_size = 16 << 10;
+  plan.node.segments.write_buffer_size = 4 << 10;
+  plan.node.segments.write_size = 512;
+  plan.node.storage.min_carrying_replica_count =
+      storage::StorageOptions{}.min_carrying_replica_count;
+  plan.node.storage.should_always_overflow = false;
 }
 
 void exercise_small_disks(environment::World& world, Plan& plan, Cluster& cluster) {
