@@ -15,10 +15,10 @@ std::ptrdiff_t count_spare_members(const ClusterView& view, const GroupObservati
 }
 
 // Without the sizes of a disk, no plan could tell that a cancelled copy will not fit the next time
-// either. Such a copy therefore waits until appends need its space.
+// either. Such a copy therefore waits until appends need its space. The node is nearly full.
 bool should_cancel_copies(const ClusterView& view, NodeId node) {
   const NodeReport& report = view.get_observation(node).report;
-  return report.is_disk_full || (!report.disks.empty() && has_only_nearly_full_disks(view, node));
+  return report.is_disk_full || !report.disks.empty();
 }
 
 class RepairPlanner {
@@ -28,7 +28,7 @@ class RepairPlanner {
       : view_(view), evicted_nodes_(evicted_nodes), forced_nodes_(forced_nodes) {
     for (const auto& [id, node] : metadata_.nodes) {
       if (has_permit(metadata_, id)) permit_holders_.insert(id);
-      if (should_cancel_copies(view, id)) stopped_receivers_.insert(id);
+      if (has_only_nearly_full_disks(view, id)) stopped_receivers_.insert(id);
     }
     for (const NodeId node : list_data_nodes(metadata_)) {
       if (view.is_down(node) && !is_evicted(node)) down_nodes_.push_back(node);
@@ -84,7 +84,7 @@ class RepairPlanner {
     for (NodeId& target : move.new_targets) {
       if (!is_stopped_learner(group, assignment, target)) continue;
       plan_.unplaced_groups.push_back(group);
-      if (leaving_nodes.empty()) continue;
+      if (leaving_nodes.empty() || !should_cancel_copies(view_, target)) continue;
       target = leaving_nodes.back();
       leaving_nodes.pop_back();
     }
