@@ -17,11 +17,13 @@ Found by the security review. The tests are in `tests/process/security/test_prod
   first whose owner it trusts. Another user's socket no longer hides that the node is down. A socket file would have added a file to the data directory.
 - **Cost:** The command of a release before 1.5.0 does not find a suffixed name.
 
-## Open: ALLOW without SASL
+## ALLOW without SASL
 
-Every client is then `ANONYMOUS` and has every right that is not denied. The test has an expected failure. Two fixes were rejected.
+Every client is then `ANONYMOUS`, and had every right that was not denied. Now the first option below applies, behind the cluster setting `acl.restrict.anonymous`, which
+`cluster init` sets at format 8. An existing cluster keeps it off. Granting `ANONYMOUS` every right at the finalize would need no setting, but would add a user and ACLs that nobody created.
+AlterConfigs, which resets the keys that it omits, leaves this one alone.
 
 | Option | Objection |
 |---|---|
-| As in Kafka, a resource with an ALLOW ACL is closed to all others | A cluster that has created its users before it enables SASL would lock out all clients in the roll. That needs a setting, which is a new feature. |
+| As in Kafka, a resource with an ALLOW ACL is closed to all others | A cluster that has created its users before it enables SASL would lock out all clients in the roll. Hence the setting. |
 | CreateAcls gets `SECURITY_DISABLED` | It restricts nobody either, prevents that preparation with Kafka's tools, and fails three parts of librdkafka's test 0081 that pass. |

@@ -6,5 +6,7 @@ namespace vrlog {
 inline constexpr const char* kWildcardUser = "User:*";
 // The user of a client without SASL.
 inline constexpr const char* kAnonymousUser = "ANONYMOUS";
+// The cluster setting by which the grants of other users restrict kAnonymousUser.
+inline constexpr const char* kAnonymousRestrictionSetting = "acl.restrict.anonymous";
 
 }  // namespace vrlog

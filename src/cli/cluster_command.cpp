@@ -77,10 +77,11 @@ Command make_cluster_command() {
        {"cluster.settings", "Show the settings of the whole cluster.", {}, print_settings},
        {"cluster.alter",
         "Change settings of the whole cluster.",
-        {{"config", make_list("--config",
-                              "auto.create.topics.enable=true or num.partitions=N. An empty value "
-                              "restores the default.",
-                              ValueType::kKeyValue)}},
+        {{"config",
+          make_list("--config",
+                    "A key of `cluster settings`, such as num.partitions=6. An empty value "
+                    "restores the default.",
+                    ValueType::kKeyValue)}},
         print_settings,
         alter_settings},
        {"cluster.verify",

@@ -1,5 +1,6 @@
 #include "control/cluster_settings.h"
 
+#include "base/user_names.h"
 #include "control/policy/layout.h"
 #include "control/setting_rules.h"
 
@@ -10,7 +11,10 @@ constexpr SettingRule kAutomaticCreation{
     .name = "auto.create.topics.enable", .default_value = "false", .alternatives = "true"};
 constexpr SettingRule kPartitionCount{"num.partitions", "1", kPlainUnits, 1,
                                       kMaxTopicPartitionCount};
-constexpr std::array kRules{kAutomaticCreation, kPartitionCount};
+// A new cluster sets it. It is off in others, so that no roll locks out their clients.
+constexpr SettingRule kAnonymousRestriction{
+    .name = kAnonymousRestrictionSetting, .default_value = "false", .alternatives = "true"};
+constexpr std::array kRules{kAnonymousRestriction, kAutomaticCreation, kPartitionCount};
 
 std::string make_stored_key(std::string_view name) {
   return fmt::format("{}cluster.{}", kStatePrefix, name);
@@ -44,6 +48,10 @@ void copy_cluster_settings(const TopicSettings& source, TopicSettings& target) {
     target.erase(key);
     if (source.contains(key)) target[key] = source.at(key);
   }
+}
+
+bool is_anonymous_restricted(const ClusterMetadata& metadata) {
+  return get_effective_setting(metadata, kAnonymousRestriction).value == "true";
 }
 
 bool is_topic_creation_automatic(const ClusterMetadata& metadata) {

@@ -17,6 +17,7 @@ Result<> store_cluster_setting(const std::string& name, const std::optional<std:
 // Both are settings of kControlTopic.
 void copy_cluster_settings(const TopicSettings& source, TopicSettings& target);
 
+bool is_anonymous_restricted(const ClusterMetadata& metadata);
 bool is_topic_creation_automatic(const ClusterMetadata& metadata);
 std::uint32_t get_default_partition_count(const ClusterMetadata& metadata);
 // Returns 3, or 1 with fewer active nodes.

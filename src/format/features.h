@@ -55,7 +55,8 @@ enum class Feature : std::uint8_t {
   kPreviousLevel = 7,       // FormatState::previous_level
   kWalOverflow = 7,         // A WAL can continue in an overflow file.
 
-  kVolumePositions = 8,  // NodeReport::volumes and WalWitness::volumes
+  kVolumePositions = 8,       // NodeReport::volumes and WalWitness::volumes
+  kAnonymousRestriction = 8,  // A new cluster sets acl.restrict.anonymous.
 };
 
 constexpr FormatVersion get_first_version(Feature feature) {

@@ -235,7 +235,7 @@ class Backend {
   virtual void change_user(const UserChange& change, Function<bool()> is_client_connected,
                            Function<void(Result<>)> on_done) = 0;
   virtual std::optional<Account> find_account(std::string_view user_name) const = 0;
-  // Whether kWildcardUser or kAnonymousUser can exist. Called for each append without SASL.
+  // Whether any grant can concern kAnonymousUser. Called for each append without SASL.
   virtual bool can_have_anonymous_grants() const { return true; }
   // A secret that all nodes share and no client can learn. It derives the salts of unknown users.
   virtual std::string get_decoy_key() const = 0;

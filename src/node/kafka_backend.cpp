@@ -469,7 +469,8 @@ std::optional<kafka::Account> KafkaBackend::find_account(std::string_view user_n
 bool KafkaBackend::can_have_anonymous_grants() const {
   const control::ClusterMetadata& metadata = get_latest_metadata();
   return !metadata.users.empty() && (metadata.find_user(kWildcardUser) != nullptr ||
-                                     metadata.find_user(kAnonymousUser) != nullptr);
+                                     metadata.find_user(kAnonymousUser) != nullptr ||
+                                     control::is_anonymous_restricted(metadata));
 }
 
 std::vector<std::string> KafkaBackend::list_user_names() const {

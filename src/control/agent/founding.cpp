@@ -1,7 +1,9 @@
 #include "control/agent/founding.h"
 
 #include "base/log.h"
+#include "base/user_names.h"
 #include "control/admin/arguments.h"
+#include "control/cluster_settings.h"
 #include "control/policy/placement.h"
 #include "control/policy/redundancy.h"
 #include "control/text.h"
@@ -189,6 +191,9 @@ Result<> Founding::prepare_snapshot() {
                              .name = std::string(kControlTopicName),
                              .replica_count = static_cast<std::uint32_t>(control_nodes.size()),
                              .format_version = version});
+  if (has_feature(version, Feature::kAnonymousRestriction))
+    TRY(store_cluster_setting(kAnonymousRestrictionSetting, "true",
+                              snapshot.topics.back().settings));
   ClusterMetadata metadata;
   TRY(metadata.apply_delta(snapshot));
   snapshot.assignments[kControlGroup] =

@@ -65,6 +65,19 @@ TopicAccess ServerContext::access_topic(const std::string& user_name, Right righ
   return access_topic(user_name, right, topic->name, access);
 }
 
+std::unique_ptr<RestrictedResources> ServerContext::collect_restricted_resources() const {
+  const std::vector<TopicSetting> settings = backend.list_cluster_settings();
+  const auto setting =
+      std::ranges::find(settings, kAnonymousRestrictionSetting, &TopicSetting::name);
+  if (setting == settings.end() || setting->value != "true") return nullptr;
+  auto resources = std::make_unique<RestrictedResources>();
+  for (const std::string& name : backend.list_user_names()) {
+    const Account account = backend.find_account(name).value_or(Account{});
+    for (const Grant& grant : account.grants) resources->add_grant(grant);
+  }
+  return resources;
+}
+
 const ServerContext::CachedUser& ServerContext::get_user(const std::string& user_name) {
   const std::uint64_t generation = backend.get_metadata_generation();
   if (std::exchange(cache_generation_, generation) != generation) cached_users_.clear();
@@ -75,14 +88,17 @@ const ServerContext::CachedUser& ServerContext::get_user(const std::string& user
             .value_or(Account{});
     const Account wildcard = backend.find_account(kWildcardUser).value_or(Account{});
     account.grants.insert(account.grants.end(), wildcard.grants.begin(), wildcard.grants.end());
-    // A client without SASL has every right that is not denied.
+    CachedUser& user = entry->second;
+    // On other resources, a client without SASL has every right that is not denied.
     if (!options.requires_authentication) {
+      user.restricted_resources = collect_restricted_resources();
+      user.own_grants = account.grants;
       for (const Right right : {Right::kRead, Right::kWrite, Right::kAdminister})
         account.grants.push_back({.kind = ResourceKind::kCluster, .right = right});
     }
-    entry->second = {std::move(account.grants),
-                     {compute_checksum(to_bytes(account.sha256.stored_key)),
-                      compute_checksum(to_bytes(account.sha512.stored_key))}};
+    user.grants = std::move(account.grants);
+    user.verifier_checksums = {compute_checksum(to_bytes(account.sha256.stored_key)),
+                               compute_checksum(to_bytes(account.sha512.stored_key))};
   }
   return entry->second;
 }

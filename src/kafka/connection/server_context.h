@@ -16,6 +16,7 @@
 #include "kafka/connection/migration_policy.h"
 #include "kafka/protocol/produce.h"
 #include "kafka/security/password_checker.h"
+#include "kafka/security/restricted_resources.h"
 #include "kafka/server.h"
 
 namespace vrlog::kafka {
@@ -72,8 +73,11 @@ class ServerContext {
 
   bool has_right(const std::string& user_name, Right right, ResourceKind kind,
                  std::string_view resource_name) {
-    return !has_access_control() ||
-           is_granted(get_user(user_name).grants, right, kind, resource_name);
+    if (!has_access_control()) return true;
+    const CachedUser& user = get_user(user_name);
+    const bool needs_own_grant =
+        user.restricted_resources && user.restricted_resources->contains(kind, resource_name);
+    return is_granted(needs_own_grant ? user.own_grants : user.grants, right, kind, resource_name);
   }
 
   // Whether a grant allows it to write to some topic. Denials do not count.
@@ -148,7 +152,13 @@ class ServerContext {
   struct CachedUser {
     std::vector<Grant> grants;
     std::array<Checksum, 2> verifier_checksums;
+    // Only for a client without SASL. Its own_grants lack those that it has by default.
+    std::unique_ptr<RestrictedResources> restricted_resources;
+    std::vector<Grant> own_grants;
   };
+
+  // Returns null unless kAnonymousRestrictionSetting is on.
+  std::unique_ptr<RestrictedResources> collect_restricted_resources() const;
 
   const CachedUser& get_user(const std::string& user_name);
   MonotonicTime refresh_coarse_time();

@@ -2,6 +2,7 @@
 #include <set>
 
 #include "base/topic_name.h"
+#include "base/user_names.h"
 #include "kafka/handlers/change_log.h"
 #include "kafka/handlers/current_metadata.h"
 #include "kafka/handlers/handlers.h"
@@ -160,6 +161,8 @@ ChangePlan plan_reset(const Call& call, std::int8_t resource_type, const std::st
         "only the settings of a topic or the defaults of all brokers can be altered");
   }
   for (const TopicSetting& setting : settings) change.settings[setting.name] = std::nullopt;
+  // A request that was written for Kafka omits this key, and must not open restricted resources.
+  change.settings.erase(kAnonymousRestrictionSetting);
   return change;
 }
 

@@ -5,19 +5,19 @@ import subprocess
 import sys
 
 import pytest
-from kafka.protocol.admin import CreateAclsRequest
+from kafka.protocol.admin import AlterConfigsRequest, CreateAclsRequest
 
 from harness.commands import VRLOG
 from harness.faults.node_client import InitProducerIdRequest
 from harness.faults.security import set_password
+from harness.releases.release_binaries import PREVIOUS_RELEASE, get_binary
 from harness.scenarios.cluster_setups import start_secure_node
-from harness.symptoms import check_symptom
 from harness.upgrade import upgrade_node
 
 pytestmark = pytest.mark.bug(307)
 
 CLUSTER_AUTHORIZATION_FAILED = 31
-TOPIC, LITERAL, READ, ALLOW = 2, 3, 3, 3
+TOPIC, BROKER, LITERAL, READ, ALLOW = 2, 4, 3, 3, 3
 # Binds the abstract name in argv[1] until its input ends, after running the code in argv[2].
 BIND_SCRIPT = """
 import socket, sys
@@ -64,12 +64,37 @@ def test_bound_socket_name_blocks_no_upgrade(start_fault_cluster, state):
             assert cluster.get_pid(1) != previous_pid
 
 
-@pytest.mark.known_bug(307)
+def can_consume(cluster, topic):
+    cluster.call_node(1, "cluster.sync_metadata")
+    return "value" in cluster.run_client("consume", topic, expected_status=None).stdout
+
+
 def test_allow_acl_without_sasl_restricts_other_clients(start_fault_cluster, connect_client):
     cluster = start_fault_cluster(1, 1, 1)
-    cluster.produce_lines("events", ["value"])
+    cluster.create_topic("other", 1, 1)
+    for topic in ("events", "other"):
+        cluster.produce_lines(topic, ["value"])
+    client = connect_client(cluster, 1)
     request = CreateAclsRequest[1]([(TOPIC, "events", LITERAL, "User:ann", "*", READ, ALLOW)])
-    assert connect_client(cluster, 1).call_api(request).creation_responses[0][0] == 0
-    result = cluster.run_client("consume", "events", expected_status=None)
-    with check_symptom():
-        assert "value" not in result.stdout
+    assert client.call_api(request).creation_responses[0][0] == 0
+    assert not can_consume(cluster, "events") and can_consume(cluster, "other")
+    reset = AlterConfigsRequest[0]([(BROKER, "", [("num.partitions", "2")])], False)
+    assert client.call_api(reset).resources[0][0] == 0
+    cluster.run_admin("user", "grant", "ann", "write", "--prefix", "oth")
+    assert not can_consume(cluster, "events") and not can_consume(cluster, "other")
+    cluster.call_node(1, "user.grant", name="ANONYMOUS", create_user=True, resource="topic",
+                      resource_name="events", rights=["read"])
+    assert can_consume(cluster, "events") and not can_consume(cluster, "other")
+    cluster.run_admin("cluster", "alter", "--config", "acl.restrict.anonymous=false")
+    assert can_consume(cluster, "other")
+
+
+def test_roll_and_finalize_lock_out_no_client(start_cluster):
+    cluster = start_cluster(1, "--binary", get_binary(PREVIOUS_RELEASE))
+    cluster.create_topic("orders", 1, 1)
+    cluster.produce_lines("orders", ["value"])
+    set_password(cluster, "ann")
+    cluster.run_admin("user", "grant", "ann", "read", "--name", "orders")
+    cluster.run_dev("roll", "--binary", VRLOG)
+    cluster.run_admin("upgrade", "finalize")
+    assert cluster.consume_lines("orders") == ["value"]
