@@ -21,6 +21,9 @@ def test_damaged_entry_omits_only_its_records(start_fault_cluster):
     with kill_nodes(cluster, [1]):
         path = cluster.get_data_directory(1) / "shard-0/wal"
         overwrite_bytes(path, path.read_bytes().index(b"value-5"), b"?")
+        # Salvage would otherwise find the record in a segment that was written meanwhile.
+        for segment_path in path.parent.glob("16-0/segments/*"):
+            segment_path.unlink()
     report = run_salvage(cluster, target_cluster).stdout
     copied_values = target_cluster.consume_lines("saved")
     # A slow disk can still have joined neighbouring entries in the damaged write.
