@@ -57,6 +57,9 @@ enum class Feature : std::uint8_t {
 
   kVolumePositions = 8,       // NodeReport::volumes and WalWitness::volumes
   kAnonymousRestriction = 8,  // A new cluster sets acl.restrict.anonymous.
+  kBatchCrcs = 8,        // A packed producer has the CRCs of its last batches.
+  kManyOrigins = 8,      // The replicated OriginTable has as many rows as a primary's copy.
+  kVolumePositions = 8,  // NodeReport::volumes and WalWitness::volumes
 };
 
 constexpr FormatVersion get_first_version(Feature feature) {
