@@ -60,6 +60,8 @@ def fill_cluster(cluster, version):
         cluster.run_admin("upgrade", "revert", "--format-version", version)
     cluster.create_topic("lines", 1, len(cluster.node_ids), config={"retention.ms": -1})
     cluster.run_admin("user", "set", "reader", "--password-file=/dev/stdin", input_text="password")
+    if version >= 8:
+        cluster.run_admin("cluster", "alter", "--config=acl.restrict.anonymous=false")
     cluster.run_admin("user", "grant", "reader", "read", "--prefix=lines")
     cluster.produce_lines("lines", LINES[:-2])
     cluster.produce_lines("lines", LINES[-2:-1])
