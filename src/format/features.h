@@ -55,11 +55,10 @@ enum class Feature : std::uint8_t {
   kPreviousLevel = 7,       // FormatState::previous_level
   kWalOverflow = 7,         // A WAL can continue in an overflow file.
 
+  kBatchCrcs = 8,             // A packed producer has the CRCs of its last batches.
+  kManyOrigins = 8,           // The replicated OriginTable has as many rows as a primary's copy.
   kVolumePositions = 8,       // NodeReport::volumes and WalWitness::volumes
   kAnonymousRestriction = 8,  // A new cluster sets acl.restrict.anonymous.
-  kBatchCrcs = 8,        // A packed producer has the CRCs of its last batches.
-  kManyOrigins = 8,      // The replicated OriginTable has as many rows as a primary's copy.
-  kVolumePositions = 8,  // NodeReport::volumes and WalWitness::volumes
 };
 
 constexpr FormatVersion get_first_version(Feature feature) {
