@@ -117,8 +117,8 @@ struct PartitionState {
 
   void start_epoch() { start_epoch(log.get_leader_epoch() + 1); }
   void start_epoch(LeaderEpoch epoch);
-  // Stores later records in the segment layout of version.
-  void select_layout(FormatVersion version);
+  // Converts the state to version, and stores later records in its segment layout.
+  void select_format(FormatVersion version);
   Result<> apply_command(const AppendCommand& command);
   Result<> apply_command(const ExpireCommand& command);
   Result<> apply_command(const DeleteRecordsCommand& command);
