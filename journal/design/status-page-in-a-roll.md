@@ -26,6 +26,21 @@ its rate at each of its first 8 heartbeats, which reduces the drop that a new ta
 | Every 2 s | 300 records/s | -5% to +10% | Down to -55% |
 | Every heartbeat (chosen) | 600 records/s | -6% to +11% | Down to -32% |
 
+## The false outage
+
+A group counted as unavailable from the withdrawal of its primary's report until its successor's. Exempting only handovers would need a new report, and so a format.
+Delaying the page and the alert would leave `cluster.status` wrong, and hide a real outage for as long. A group is now degraded for `session_timeout` after it lost its
+primary, provided that a majority is up or in a takeover. The time is kept for each group, so that a node's restarts cannot renew it.
+
+The estimate of the throughput also counted moved load twice. It now never raises the total above its previous value, and a peak from a roll is labelled.
+
+Six rolls of 12 nodes with 24 partitions at 300 records/s, in Chromium, with `cluster.status` polled beside it on a loaded machine:
+
+| | Rolls with unavailable groups | Polls | Rolls with "Outage" | Throughput shown | Outage seen after killing 8 nodes |
+|---|---|---|---|---|---|
+| 1.5.0 | 6 | 50 of 2,126 | 1 | 279 to 370 | Within 3 ms of the command's end |
+| Now, unoptimized | 0 | 0 of 1,875 | 0 | 282 to 331 | Within 11 ms |
+
 ## Other decisions
 
 - The age of the data has its own timer. A shorter request timeout would have left a slow cluster with no page at all.

@@ -30,6 +30,7 @@
 #include "node/salvage_operations.h"
 #include "node/schemas.h"
 #include "node/shard_conditions.h"
+#include "node/topic_promotion.h"
 
 namespace vrlog::node {
 namespace {
@@ -175,6 +176,9 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     } else if (operation == "topic.alter") {
       alter_topic(shards_, *agent_, options_.control.record_deletion_delay, arguments,
                   std::move(is_client_connected), std::move(on_done));
+    } else if (operation == "topic.promote") {
+      promote_topic(shards_, *agent_, arguments, std::move(is_client_connected),
+                    std::move(on_done));
     } else if (operation == "partition.undelete_records") {
       undelete_records(shards_, arguments, std::move(on_done));
     } else if (operation == "node.confirm_restore") {

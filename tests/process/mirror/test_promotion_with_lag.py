@@ -1,0 +1,79 @@
+"""A promotion that can lose records needs --force."""
+
+import time
+
+import pytest
+from kafka.protocol.fetch import FetchRequest
+
+from harness.commands import wait_until
+from harness.mirroring import (TOPIC, Follower, assert_refuses_producers, get_refusal,
+                               promote_topic, run_mirror)
+from harness.mock_kafka import MockLog
+
+pytestmark = pytest.mark.bug(1203)
+
+
+def get_promotion_refusal(cluster):
+    message = cluster.run_admin("topic", "promote", TOPIC, expected_status=1).stderr
+    assert "--force" in message
+    assert_refuses_producers(cluster)
+    return message
+
+
+@pytest.fixture
+def log(kafka):
+    kafka.topics[TOPIC] = [log := MockLog()]
+    log.append_values([b"a"])
+    return log
+
+
+def test_incomplete_copy_needs_force(kafka, log, target):
+    run_mirror(kafka, target)
+    log.append_values([b"b", b"c"], offset_step=2)
+    assert "has a gap" in get_refusal(kafka, target)
+    assert "lacked 3 records" in get_promotion_refusal(target)
+    target.run_admin("topic", "promote", TOPIC, "--force")
+    target.produce_lines(TOPIC, ["new"])
+    target.run_admin("topic", "promote", TOPIC)
+    # The lag is that of the time before the promotion.
+    target.run_admin("topic", "demote", TOPIC)
+    target.run_admin("topic", "promote", TOPIC)
+
+
+def test_source_with_running_producer_needs_force(kafka, log, target):
+    def fetch_batches(request):
+        if log.end_offset == 1:
+            log.append_values([b"b"])
+        return kafka.fetch_batches(request)
+
+    kafka.handlers[FetchRequest[4]] = fetch_batches
+    run_mirror(kafka, target)
+    assert "still got records" in get_promotion_refusal(target)
+    run_mirror(kafka, target)
+    target.run_admin("topic", "promote", TOPIC)
+
+
+def test_transaction_marker_is_no_lag(kafka, log, target):
+    log.append_transaction([b"b"], is_committed=True)
+    run_mirror(kafka, target, "--renumber")
+    target.run_admin("topic", "promote", TOPIC)
+
+
+def test_idle_source_of_following_mirror_needs_no_force(kafka, log, target):
+    with Follower(kafka, target) as follower:
+        follower.wait_for_report(lambda report: report["lag"] == 0)
+        promote_topic(target)
+        follower.wait_for_exit(0)
+
+
+def test_unreachable_source_needs_force(source, target):
+    source.create_topic(TOPIC, 1, 1)
+    with Follower(source, target) as follower:
+        follower.wait_for_report(lambda report: report["lag"] == 0)
+        source.run_dev("kill", 1)
+        # The stored lag expires 10 s after the missed comparison.
+        expiry_time = time.time() + 10.2
+        wait_until(lambda: time.time() > expiry_time, "the expiry of the lag")
+        assert "does not reach the source" in get_promotion_refusal(target)
+        target.run_admin("topic", "promote", TOPIC, "--force")
+        follower.wait_for_exit(0)
