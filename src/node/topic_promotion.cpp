@@ -9,13 +9,20 @@ namespace {
 
 using Json = nlohmann::json;
 
-// Returns why a promotion of topic would lose records, or an empty string.
-std::string find_loss_reason(const control::Topic& topic, const kafka::OffsetsResponse& progress,
-                             WallTime now) {
+// Returns kUnavailable if the refusal can end by itself, so that the command repeats its call.
+Result<> check_mirror_lag(const control::Topic& topic, const kafka::OffsetsResponse& progress,
+                          WallTime now) {
+  const auto make_refusal = [&](bool is_transient, const std::string& reason) {
+    return make_error(is_transient ? ErrorCode::kUnavailable : ErrorCode::kFailedPrecondition,
+                      "promoting topic {:?} can lose records: {}. Stop the source's producers and "
+                      "run the mirror once without --follow; if the source is lost, pass --force",
+                      topic.name, reason);
+  };
   if (progress.error != kafka::protocol::kNoError)
-    return "the mirror's lag is unknown, because the coordinator of its progress did not answer";
+    return make_refusal(true, "the coordinator of the mirror's progress did not answer");
   std::uint64_t missing_count = 0;
   bool is_source_growing = false;
+  bool is_following = false;
   bool is_overdue = false;
   for (const auto& [partition, commit] : progress.offsets) {
     if (partition.topic != topic.id) continue;
@@ -24,12 +31,20 @@ std::string find_loss_reason(const control::Topic& topic, const kafka::OffsetsRe
     if (!lag || lag->promotion_count != control::load_promotion_count(topic.settings)) continue;
     missing_count += lag->record_count;
     is_source_growing |= lag->is_source_growing;
+    is_following |= lag->expiry_time.has_value();
     is_overdue |= lag->expiry_time && *lag->expiry_time < now;
   }
-  if (missing_count > 0)
-    return fmt::format("it lacked {} records at the mirror's last comparison", missing_count);
-  if (is_source_growing) return "the source still got records at the mirror's last comparison";
-  return is_overdue ? "the following mirror has stopped, or does not reach the source" : "";
+  const bool is_transient = is_following && !is_overdue;
+  if (missing_count > 0) {
+    return make_refusal(
+        is_transient,
+        fmt::format("it lacked {} records at the mirror's last comparison", missing_count));
+  }
+  if (is_source_growing)
+    return make_refusal(is_transient,
+                        "the source still got records at the mirror's last comparison");
+  if (!is_overdue) return {};
+  return make_refusal(false, "the following mirror has stopped, or does not reach the source");
 }
 
 }  // namespace
@@ -55,15 +70,10 @@ void promote_topic(const ShardSet& shards, control::Agent& agent, Json arguments
   auto on_progress = [&agent, &loop = shards.loop, metadata, topic, arguments, is_client_connected,
                       on_done =
                           std::move(on_done)](const kafka::OffsetsResponse& progress) mutable {
-    const std::string reason = find_loss_reason(*topic, progress, loop.get_wall_time());
-    if (reason.empty()) {
-      return agent.call_admin_for_client("topic.promote", arguments, is_client_connected,
-                                         std::move(on_done));
-    }
-    on_done(make_error(ErrorCode::kFailedPrecondition,
-                       "promoting topic {:?} can lose records: {}. Stop the source's producers and "
-                       "run the mirror once without --follow; if the source is lost, pass --force",
-                       topic->name, reason));
+    if (const Result<> result = check_mirror_lag(*topic, progress, loop.get_wall_time()); !result)
+      return on_done(tl::unexpected(result.error()));
+    agent.call_admin_for_client("topic.promote", arguments, is_client_connected,
+                                std::move(on_done));
   };
   kafka::send_query(
       shard.get_router(), metadata->formats.level,

@@ -57,7 +57,10 @@ Result<> serve_until_stopped(NodeProcess& process) {
     if (ready < 0 || ready != process.upgrade_listener.get()) continue;
     if (Result<Channel> command = accept_upgrade_channel(process.upgrade_listener); !command) {
       log_warning("event=upgrade_refused reason={:?}", command.error().message);
-    } else if (TRY(serve_upgrade(process, *std::move(command)))) {
+    } else if (const Result<bool> must_exit = serve_upgrade(process, *std::move(command));
+               !must_exit) {
+      process.runtime.stop_node(must_exit.error());
+    } else if (*must_exit) {
       process.runtime.exit_after_takeover();
     }
   }
@@ -86,6 +89,9 @@ Result<> run_process(const ConfigSource& source, std::optional<Channel>& predece
   if (predecessor) prefetch_peer_addresses(config.options);
 
   NodeProcess process{signals, NodeRuntime(source, std::move(config))};
+  // The container of a successor has survived the exit of its predecessor.
+  process.can_end_container =
+      !predecessor && is_main_process_of_container(process.runtime.get_config().pid_file);
   const NodeOptions& options = process.runtime.get_config().options;
   io::ClientEndpoints client_endpoints(choose_data_directory(options) + "/client-endpoints",
                                        process.runtime.get_listeners(),

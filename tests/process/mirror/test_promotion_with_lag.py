@@ -1,5 +1,6 @@
 """A promotion that can lose records needs --force."""
 
+import threading
 import time
 
 import pytest
@@ -7,7 +8,7 @@ from kafka.protocol.fetch import FetchRequest
 
 from harness.commands import wait_until
 from harness.mirroring import (TOPIC, Follower, assert_refuses_producers, get_refusal,
-                               promote_topic, run_mirror)
+                               read_commits, read_values, run_mirror)
 from harness.mock_kafka import MockLog
 
 pytestmark = pytest.mark.bug(1203)
@@ -59,11 +60,22 @@ def test_transaction_marker_is_no_lag(kafka, log, target):
     target.run_admin("topic", "promote", TOPIC)
 
 
-def test_idle_source_of_following_mirror_needs_no_force(kafka, log, target):
+def test_promotion_waits_for_a_following_mirror(kafka, log, target):
+    def fetch_batches(request):
+        is_readable.wait(60)
+        return kafka.fetch_batches(request)
+
+    is_readable = threading.Event()
+    kafka.handlers[FetchRequest[4]] = fetch_batches
     with Follower(kafka, target) as follower:
-        follower.wait_for_report(lambda report: report["lag"] == 0)
-        promote_topic(target)
+        wait_until(lambda: read_commits(target, "vrlog-mirror"), "the stored lag")
+        message = target.run_admin("topic", "promote", TOPIC, "--timeout=1s",
+                                   expected_status=1).stderr
+        assert "timeout=1s expired" in message and "lacked 1 records" in message
+        is_readable.set()
+        target.run_admin("topic", "promote", TOPIC)
         follower.wait_for_exit(0)
+    assert read_values(target) == [(0, b"a")]
 
 
 def test_unreachable_source_needs_force(source, target):
