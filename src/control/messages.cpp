@@ -38,11 +38,14 @@ Buffer encode_message(const Message& message, FormatVersion version) {
   const ReportSet* reports = find_reports(message);
   const bool has_newer_volumes = reports != nullptr && !reports->node.volumes.empty() &&
                                  !has_feature(version, Feature::kVolumePositions);
-  if (reports == nullptr ||
-      (!has_newer_volumes && std::ranges::none_of(reports->groups, has_newer_state)))
+  const bool has_newer_disks = reports != nullptr && !reports->node.disks.empty() &&
+                               !has_feature(version, Feature::kDiskReports);
+  if (reports == nullptr || (!has_newer_volumes && !has_newer_disks &&
+                             std::ranges::none_of(reports->groups, has_newer_state)))
     return std::visit(encode_value, message);
   Message converted = message;
   if (has_newer_volumes) find_reports(converted)->node.volumes.clear();
+  if (has_newer_disks) find_reports(converted)->node.disks.clear();
   for (GroupReport& report : find_reports(converted)->groups) {
     if (has_newer_state(report)) report.digest_state = DigestState::kPending;
   }

@@ -3,6 +3,7 @@
 #include <mutex>
 #include <string>
 
+#include "base/disk_report.h"
 #include "base/function.h"
 #include "io/disk.h"
 
@@ -16,6 +17,8 @@ struct VolumeStatus {
   // A shard is moving a replica to it.
   bool is_move_target = false;
   io::DiskSpace space;
+  // Absent until the volume has been measured, and after its failure.
+  std::optional<DiskReport> report;
   std::int64_t replica_count = 0;
 };
 

@@ -134,6 +134,11 @@ std::string format_node_metrics(const NodeStatistics& statistics) {
                   !volume.failure.empty(), labels);
     set.add_gauge("disk_replicas", "Replicas in this data directory.", volume.replica_count,
                   labels);
+    if (volume.report && volume.report->seconds_until_full) {
+      set.add_gauge("disk_seconds_until_full",
+                    "Time until this data directory refuses appends at its recent rate.",
+                    *volume.report->seconds_until_full, labels);
+    }
   }
   for (const auto& [problem, name] : kNodeProblemNames) {
     set.add_gauge(
@@ -185,6 +190,12 @@ constexpr auto kStatusGauges = std::to_array<StatusGauge>({
      "Groups that lack a member or a primary."},
     {"cluster_unavailable_groups", "unavailable_group_count", "Groups that lack a primary."},
     {"cluster_moving_groups", "moving_group_count", "Groups whose members are changing."},
+    {"cluster_rebuild_shortfall_bytes", "rebuild_shortfall_bytes",
+     "Bytes of the replicas that wait for disk space."},
+    {"cluster_node_loss_shortfall_bytes", "node_loss_shortfall_bytes",
+     "Disk space that a rebuild of the largest node would lack."},
+    {"cluster_rack_loss_shortfall_bytes", "rack_loss_shortfall_bytes",
+     "Disk space that a rebuild of the largest rack would lack."},
     {"cluster_restart_safe", "is_restart_safe", "1 if it is safe to restart the next node."},
     {"cluster_builds", "builds", "Distinct builds that nodes run."},
     {"cluster_blocked_builds", "blocked_builds", "Builds that failed and get no permit."},
