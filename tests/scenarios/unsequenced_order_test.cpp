@@ -97,7 +97,10 @@ TEST_P(UnsequencedProducers, EachOldConnectionOfAPoolCostsOneAttempt) {
   TestConnection& first = connect_to(1);
   TestConnection& second = connect_to(1);
   ASSERT_EQ(append_value(connect_to(2), "forwarded"), protocol::kNoError);
-  EXPECT_EQ(append_value(first, "moved"), kClosed);
+  first.send_request(make_append("moved"));
+  // A client can send a request before it reads an earlier response.
+  EXPECT_FALSE(first.wait_until_closed(40ms));
+  EXPECT_EQ(read_error(first), kClosed);
   EXPECT_EQ(append_value(second, "moved"), kClosed);
   EXPECT_EQ(append_value(connect_to(1), "moved"), protocol::kNoError);
   EXPECT_THAT(cluster.read_values(1), ElementsAre("forwarded", "moved"));

@@ -221,8 +221,7 @@ void Connection::resume_after_throttle() {
 }
 
 void Connection::write_bytes(Bytes bytes) {
-  response_time_ = context_.get_coarse_time();
-  input_delays_.record_produce_response(response_time_);
+  input_delays_.record_produce_response(context_.get_coarse_time());
   has_new_output_ = true;
   if (stream_) stream_->write_bytes(bytes);
 }
@@ -254,12 +253,11 @@ void Connection::close_after_responses(std::string_view reason) {
 
 bool Connection::poll_close_delay() {
   if (is_close_delayed_ && !close_timer_) {
-    const MonotonicTime now = context_.get_coarse_time();
     close_timer_ = context_.loop.create_timer([this] {
       is_close_delayed_ = false;
       update_state();
     });
-    close_timer_->start_timer(std::max(response_time_ + kCloseDelay, now) - now);
+    close_timer_->start_timer(kCloseDelay);
   }
   return !is_close_delayed_;
 }

@@ -93,7 +93,7 @@ class Connection final : public io::StreamHandler {
   void finish_call(const Buffer& header, const std::vector<Buffer>& body);
   // Stores no more batches, and closes once the requests that have arrived are answered.
   void close_after_responses(std::string_view reason);
-  // Makes the next such close wait briefly after the last response, unless a second one follows.
+  // Makes the next such close wait briefly, unless a second one follows.
   // Requests are answered meanwhile, and their batches are refused. kafka-python discards the
   // responses that it reads together with the end of the stream, and then repeats stored batches.
   void enable_close_delay() { is_close_delayed_ = is_close_delayed_ || !is_closing_; }
@@ -178,7 +178,6 @@ class Connection final : public io::StreamHandler {
   MonotonicTime incomplete_since_;
   MonotonicTime progress_time_;
   MonotonicTime output_queued_since_;
-  MonotonicTime response_time_ = MonotonicTime::min();
   std::optional<MonotonicTime> metadata_time_;
   InputDelays input_delays_;
   ClientHints hints_;
