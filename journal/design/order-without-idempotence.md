@@ -31,7 +31,7 @@ Every change of this release either adds refusals or changes only how one is rep
 | A misdirected connection, whose node would name another leader, counts as at least 1 s old | An earlier reference point only refuses more. |
 | Such a connection stays open after a refusal | Its reference point becomes offset -1, which precedes every batch, also for the next primary and after a takeover. |
 | It gets `NOT_LEADER_OR_FOLLOWER` | Only if its client counts that retry. librdkafka does not, and would reorder with `retries=0`, so it and every unknown software name get a close. |
-| A close replaces a response that has only refusals | The client learns less. No later response is sent, and a response with a stored batch is never dropped. |
+| A close replaces the last response, if that has only refusals | The client learns less. A response with a stored batch is never dropped. |
 | A handover commits the log time | The value is the primary's own log time, which never runs ahead of real time. |
 | Format 8 replicates 65,536 rows | Fewer rows merge. A revert merges them as an eviction does. |
 

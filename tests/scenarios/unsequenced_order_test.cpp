@@ -106,6 +106,18 @@ TEST_P(UnsequencedProducers, EachOldConnectionOfAPoolCostsOneAttempt) {
   EXPECT_THAT(cluster.read_values(1), ElementsAre("forwarded", "moved"));
 }
 
+TEST_P(UnsequencedProducers, ClientThatSendsWithoutWaitingGetsItsErrorsBeforeTheClose) {
+  TestConnection& connection = connect_to(1);
+  ASSERT_EQ(append_value(connect_to(2), "forwarded"), protocol::kNoError);
+  connection.send_request(make_append("refused"));
+  cluster.world.run_for(10ms);
+  connection.send_request(make_append("successor"));
+  EXPECT_EQ(read_error(connection), protocol::kRequestTimedOut);
+  EXPECT_EQ(read_error(connection), protocol::kNotLeaderOrFollower);
+  EXPECT_EQ(read_error(connection), kClosed);
+  EXPECT_THAT(cluster.read_values(1), ElementsAre("forwarded"));
+}
+
 // kafka-python discards the responses that it reads together with the end of the stream.
 TEST_P(UnsequencedProducers, StoredBatchOfARefusedRequestIsAcknowledgedWellBeforeTheClose) {
   TestConnection& connection = connect_to(1);
@@ -115,7 +127,6 @@ TEST_P(UnsequencedProducers, StoredBatchOfARefusedRequestIsAcknowledgedWellBefor
   const protocol::ProduceResponse response = connection.call_broker(request);
   EXPECT_EQ(response.topics.at(0).partitions.at(0).error, protocol::kRequestTimedOut);
   EXPECT_EQ(response.topics.at(1).partitions.at(0).error, protocol::kNoError);
-  connection.send_request(make_append("successor"));
   EXPECT_FALSE(connection.wait_until_closed(40ms));
   EXPECT_EQ(read_error(connection), kClosed);
   EXPECT_THAT(cluster.read_values(1), ElementsAre("forwarded"));

@@ -102,6 +102,7 @@ bool ResponsePipeline::admit_bulk_request(std::size_t size) {
     request = {};
     return {};
   }
+  release_withheld_responses();
   const std::size_t first_append_index = appends_.size();
   response.node_endpoints.clear();
   response.topics.resize(request.topics.size());
@@ -291,9 +292,9 @@ void ResponsePipeline::handle_append_reply(std::uint64_t append_number, const vs
           ? std::nullopt
           : connection_.get_unsequenced_appends().redirect_client(append.batch.group);
   append.is_redirected = error.has_value();
-  if (!error) {
+  if (!error && !connection_.is_closing()) {
     // An error and then a close would cost sarama and kafka-go two of their few attempts.
-    output_ = std::max(output_, Output::kWithholding);
+    is_withholding_ = appends_.front().response_position == appends_.back().response_position;
     if (!connection_.get_hints().is_librdkafka()) connection_.enable_close_delay();
   }
   complete_append(append_number, error.value_or(kRequestTimedOut), {});
@@ -380,24 +381,19 @@ void ResponsePipeline::close_after_refusal(KafkaError error) {
 }
 
 void ResponsePipeline::write_chunk(const Buffer& chunk) {
-  if (output_ == Output::kMuted) return;
-  if (appends_.empty()) return connection_.write_buffer(chunk);
-  required_position_ = base_position_ + responses_.size() + 1;
-  responses_.append(chunk);
+  release_withheld_responses();
+  if (!appends_.empty()) return responses_.append(chunk);
+  connection_.write_buffer(chunk);
 }
 
-[[gnu::noinline]] bool ResponsePipeline::withhold_responses() {
-  if (output_ == Output::kWithholding && required_position_ > base_position_ + sent_size_)
-    return false;
-  // A pending batch can still be stored.
-  if (!appends_.empty() || get_unsent_size() == 0) return true;
-  output_ = Output::kMuted;
-  responses_.truncate(sent_size_);
-  return true;
+// A client that sends without waiting needs the error, so that it sends no further successor.
+void ResponsePipeline::release_withheld_responses() {
+  if (std::exchange(is_withholding_, false)) [[unlikely]]
+    send_complete_responses();
 }
 
 void ResponsePipeline::send_complete_responses() {
-  if (output_ != Output::kOpen && withhold_responses()) [[unlikely]]
+  if (is_withholding_ && required_position_ <= base_position_ + sent_size_) [[unlikely]]
     return;
   const std::size_t complete_size =
       appends_.empty() ? responses_.size() : appends_.front().response_position - base_position_;

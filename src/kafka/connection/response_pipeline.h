@@ -96,8 +96,7 @@ class ResponsePipeline {
                                      bool has_response);
   void close_after_refusal(protocol::KafkaError error);
   void send_complete_responses();
-  // Returns true if the unsent responses must not be sent now.
-  bool withhold_responses();
+  void release_withheld_responses();
 
   ServerContext& context_;
   Session& session_;
@@ -116,11 +115,10 @@ class ResponsePipeline {
   // The position of the first byte of responses_.
   std::uint64_t base_position_ = 0;
   std::size_t sent_size_ = 0;
-  // Exceeds the start of the last response that has a stored batch or answers a Call.
+  // Exceeds the start of the last response that has a stored batch.
   std::uint64_t required_position_ = 0;
-  // kWithholding: the close is the answer to the last requests, if all their batches are refused.
-  // kMuted: a response was dropped, so no later one may be sent.
-  enum class Output : std::uint8_t { kOpen, kWithholding, kMuted } output_ = Output::kOpen;
+  // The close answers the last request, unless a batch is stored or another request follows.
+  bool is_withholding_ = false;
   bool expects_responses_ = false;
 };
 
