@@ -193,7 +193,7 @@ Result<> Founding::prepare_snapshot() {
                              .format_version = version});
   if (has_feature(version, Feature::kAnonymousRestriction))
     TRY(store_cluster_setting(kAnonymousRestrictionSetting, "true",
-                              snapshot.topics.back().settings));
+                              snapshot.topics.back().state.cluster_settings));
   ClusterMetadata metadata;
   TRY(metadata.apply_delta(snapshot));
   snapshot.assignments[kControlGroup] =
