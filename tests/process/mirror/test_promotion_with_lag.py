@@ -10,6 +10,7 @@ from harness.commands import wait_until
 from harness.mirroring import (TOPIC, Follower, assert_refuses_producers, get_refusal,
                                read_commits, read_values, run_mirror)
 from harness.mock_kafka import MockLog
+from harness.releases.release_binaries import PREVIOUS_FORMAT, PREVIOUS_RELEASE
 
 pytestmark = pytest.mark.bug(1203)
 
@@ -89,3 +90,12 @@ def test_unreachable_source_needs_force(source, target):
         assert "does not reach the source" in get_promotion_refusal(target)
         target.run_admin("topic", "promote", TOPIC, "--force")
         follower.wait_for_exit(0)
+
+
+def test_force_is_accepted_for_a_node_of_the_previous_release(kafka, log, target):
+    target.run_admin("upgrade", "revert", "--format-version", PREVIOUS_FORMAT)
+    run_mirror(kafka, target)
+    target.run_dev("stop", 1)
+    target.run_dev("up", "--binary", PREVIOUS_RELEASE)
+    target.run_admin("topic", "promote", TOPIC, "--force")
+    target.produce_lines(TOPIC, ["new"])
