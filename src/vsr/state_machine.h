@@ -227,6 +227,10 @@ class StateMachine {
   virtual void flush_requests() {}
   // Called about every 100 ms while leading.
   virtual void handle_tick() {}
+  // Called while leading, before each attempt at a planned handover.
+  virtual void prepare_handover() {}
+  // Called while leading, and never after a seal: every member has stored all applied entries.
+  virtual void handle_full_replication() {}
 };
 
 }  // namespace vrlog::vsr

@@ -9,6 +9,7 @@ constexpr std::size_t kMinLargeReplicaCount = 1000;
 constexpr Duration kReportTimePerReplica = 20us;
 
 void send_willingness(HostedReplica& replica, bool is_willing) {
+  if (!is_willing && replica.is_leading()) replica.get_machine().prepare_handover();
   replica.send_event([is_willing](vsr::Replica& protocol, MonotonicTime now) {
     protocol.set_willing_to_lead(is_willing, now);
   });
