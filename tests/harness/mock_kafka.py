@@ -1,5 +1,6 @@
 """A one-broker Kafka source with logs that vrlog cannot have: gaps, and arbitrary start offsets."""
 
+import contextlib
 import socketserver
 import ssl
 import struct
@@ -176,6 +177,11 @@ class RequestHandler(socketserver.StreamRequestHandler):
         self.request.close()
 
     def handle(self) -> None:
+        # A client can close its connection without reading a response.
+        with contextlib.suppress(ConnectionError, ssl.SSLError):
+            self.serve_requests()
+
+    def serve_requests(self) -> None:
         is_rdkafka = False
         while prefix := self.rfile.read(4):
             frame = self.rfile.read(int.from_bytes(prefix, "big"))
