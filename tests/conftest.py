@@ -17,12 +17,12 @@ def fail_if_skipped(report):
         vars(report).pop("wasxfail", None)
 
 
-def expect_known_bug(report, exception_info, number, is_race=False):
-    """number and is_race are the arguments of the marker known_bug."""
+def expect_known_bug(report, exception_info, number):
+    """number is the argument of the marker known_bug."""
     if exception_info and exception_info.errisinstance(SymptomError):
         report.outcome = "skipped"
         report.wasxfail = f"known bug {number}: {exception_info.value}".splitlines()[0]
-    elif report.passed and not is_race:
+    elif report.passed:
         report.outcome = "failed"
         report.longrepr = (f"known bug {number} did not show: if it is fixed, remove the marker "
                            "and its row in docs/known-issues.md")

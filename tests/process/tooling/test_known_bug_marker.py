@@ -31,7 +31,6 @@ def test_case():
     {body}
 """
 STRICT = "pytest.mark.known_bug(1)"
-RACE = "pytest.mark.known_bug(1, is_race=True)"
 
 
 @pytest.mark.parametrize("markers, body, expected_outcomes", [
@@ -43,9 +42,6 @@ RACE = "pytest.mark.known_bug(1, is_race=True)"
     (f"{STRICT}, pytest.mark.usefixtures('failing_setup')", "pass", ["error"]),
     (f"{STRICT}, pytest.mark.usefixtures('failing_teardown')", "raise_in_check()",
      ["xfailed", "error"]),
-    (RACE, "raise_in_check()", ["xfailed"]),
-    (RACE, "pass", ["passed"]),
-    (RACE, "assert False", ["failed"]),
     ("", "raise_in_check()", ["failed"]),
     ("pytest.mark.xfail", "raise_in_check()", ["failed"]),
     ("pytest.mark.skip", "pass", ["error"]),
