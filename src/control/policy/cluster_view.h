@@ -135,6 +135,8 @@ class ClusterView {
   std::optional<MonotonicTime> roll_start_time;
   // The builds that nodes have left by a rollback during the present pause.
   std::set<std::string> rolled_back_builds;
+  // The nodes whose registered process was last heard during a digest mismatch.
+  std::set<NodeId> nodes_heard_during_mismatch;
   // FormatState::previous_level, until the control group has a format that can hold it.
   std::optional<FormatVersion> unrecorded_previous_level;
   // The default target of the latest revert of the cluster. Its first step changes that default.

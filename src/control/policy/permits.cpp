@@ -183,6 +183,17 @@ void update_automatic_pause(ClusterView& view) {
 
 }  // namespace
 
+void record_process_activity(ClusterView& view, NodeId node) {
+  const std::optional<RestartPermit>& permit = view.get_metadata().find_node(node)->permit;
+  // During a takeover, the predecessor sends heartbeats while its successor already replicates.
+  if (permit && !permit->target_build_id.empty()) return;
+  if (view.get_mismatched_groups().empty()) {
+    view.nodes_heard_during_mismatch.erase(node);
+  } else {
+    view.nodes_heard_during_mismatch.insert(node);
+  }
+}
+
 bool has_permit(const ClusterMetadata& metadata, NodeId node) {
   return metadata.find_node(node)->permit.has_value();
 }
@@ -217,6 +228,7 @@ std::string acquire_permit(ClusterView& view, NodeId node, const std::string& ta
                            const std::string& target_build_version) {
   const NodeInfo& info = *view.get_metadata().find_node(node);
   if (info.state == NodeState::kDecommissioned) return {};
+  if (!target_build_id.empty()) record_process_activity(view, node);
   if (!target_build_id.empty() && !view.roll_start_time) view.roll_start_time = view.now;
   // A drain shares the permit of a running upgrade.
   const bool is_held = info.permit && info.permit->process_id == info.process_id &&

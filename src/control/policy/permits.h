@@ -11,6 +11,10 @@ namespace vrlog::control {
 std::string acquire_permit(ClusterView& view, NodeId node, const std::string& target_build_id,
                            const std::string& target_build_version = {});
 
+// For each heartbeat and permit request of the registered process of node. A successor can cause a
+// mismatch before it registers, so only these show that the registered build has run during one.
+void record_process_activity(ClusterView& view, NodeId node);
+
 bool has_permit(const ClusterMetadata& metadata, NodeId node);
 // Returns why a restart of node would now leave a group without a majority, or an empty string.
 std::string find_restart_blocker(const ClusterView& view, NodeId node);

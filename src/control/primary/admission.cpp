@@ -92,11 +92,10 @@ void register_process(ClusterView& view, const NodeRegistration& node) {
   log_info(
       "event=node_registered node={} rack={:?} build_version={:?} build_id={:?} has_new_disk={}",
       node.id, node.rack, node.build_version, node.build_id, has_new_disk);
-  if (info.build_id != node.build_id) {
-    // A build that is replaced during a digest mismatch may have caused it, so a return to that
-    // build must not count as a rollback.
-    info.previous_build_id = view.get_mismatched_groups().empty() ? info.build_id : "";
-  }
+  // A build that has run during a digest mismatch may have caused it, so a return to that build
+  // must not count as a rollback.
+  const bool is_suspect = view.nodes_heard_during_mismatch.erase(node.id) > 0;
+  if (info.build_id != node.build_id) info.previous_build_id = is_suspect ? "" : info.build_id;
   if (info.state == NodeState::kDecommissioned) info.state = NodeState::kActive;
   registration = node;
   info.registration_version = view.get_metadata().version + 1;

@@ -1,6 +1,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "control/policy/health.h"
+#include "control/policy/permits.h"
 #include "control/policy/topic_fencing.h"
 #include "control/primary/admission.h"
 #include "control/primary/primary.h"
@@ -151,6 +152,7 @@ bool Primary::handle_heartbeat(Sender sender, const Heartbeat& heartbeat) {
     return false;
   session->second.last_heard_time = view_.now;
   merge_reports(sender.node, heartbeat.changes);
+  record_process_activity(view_, sender.node);
   if (view_.now - session->second.last_send_time <= view_.options.heartbeat_interval / 2)
     return true;
   if (session->second.pending_frames.empty()) {

@@ -31,6 +31,9 @@ def reinstall_divergent_build(start_release, correct_binary):
     cluster.roll_nodes(VRLOG, 1)
     cluster.move_partition(0, [1, 2, 3], "lines")
     restart_nodes(DIVERGENT, 2, 3)
+    # Like a heartbeat, the refused request shows that node 3 has run during the mismatch.
+    wait_until(has_caught_up, "the catch-up")
+    cluster.run_dev("roll", "--binary", VRLOG, "--timeout=1s", 3, expected_status=1)
     restart_nodes(correct_binary, 3)
     # A node that votes nowhere gets any permit.
     wait_until(has_caught_up, "the catch-up")

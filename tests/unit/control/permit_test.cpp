@@ -182,8 +182,11 @@ TEST(Permits, AllowNoReturnToABuildThatWasReplacedDuringADigestMismatch) {
     cluster.change_report(
         kFirstGroup, [](GroupReport& report) { report.digest_state = DigestState::kMismatched; });
   };
+  // The first new process causes the mismatch before it registers.
+  report_mismatch();
   for (const int node : {2, 3}) cluster.start_node(node, "divergent");
   report_mismatch();
+  record_process_activity(cluster.view, NodeId{3});
   cluster.start_node(3, "old");
   report_mismatch();
   EXPECT_THAT(request_permit(cluster, 3, "divergent"), ContainsText("only a rollback"));
