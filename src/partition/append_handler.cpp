@@ -73,7 +73,7 @@ void AppendHandler::handle_append(const vsr::Request& request, Responder respond
     return handle_mirrored_append(request, std::move(responder));
   const BatchView batch(request.body);
   if (!storage::starts_with_batch(request.body) || batch.get_size() != request.body.size() ||
-      std::cmp_not_equal(batch.get_record_count(), request.offset_count)) {
+      std::cmp_not_equal(batch.get_offset_count(), request.offset_count)) {
     return responder.send_reply(AppendReply{.status = Status::kInvalidRequest});
   }
   if (context_.host.is_sealed()) return handle_sealed_append(request.body, std::move(responder));
@@ -220,7 +220,7 @@ void AppendHandler::accept_batch(BatchView batch, Responder responder) {
                                  {.base_offset = next_offset_,
                                   .append_time = entry_append_time_,
                                   .start_offset = log.get_low_watermark()}});
-  next_offset_ += batch.get_record_count();
+  next_offset_ += batch.get_offset_count();
   segment_size_ += stored.size();
 }
 

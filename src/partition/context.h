@@ -4,6 +4,7 @@
 #include "partition/leadership_evidence.h"
 #include "partition/partition.h"
 #include "partition/partition_state.h"
+#include "partition/record_reader.h"
 #include "partition/requests.h"
 #include "storage/segment/segment_log.h"
 
@@ -18,6 +19,7 @@ struct Context {
   storage::SegmentLog segments;
   TopicConfig config{.retention_ms = -1};
   PartitionState state;
+  RecordReader records{segments, state.log};
   PartitionStatistics statistics;
   // While leading, the time of clock at which the log time would have been zero.
   MonotonicTime log_time_origin;

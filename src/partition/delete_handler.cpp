@@ -25,7 +25,7 @@ void DeleteHandler::find_batch(std::uint64_t id, Offset offset) {
   if (offset <= log.get_low_watermark()) return finish_deletion(id, Status::kOk);
   if (offset == log.end_offset)
     return set_command(id, DeleteRecordsCommand{offset, offset, offset});
-  context_.segments.read_batches(offset, 1, [this, id, offset](const Result<Buffer>& bytes) {
+  context_.records.read_batch(offset, [this, id, offset](const Result<Buffer>& bytes) {
     if (!bytes) return finish_deletion(id, Status::kStorageError);
     const storage::BatchView batch(*bytes);
     set_command(id, DeleteRecordsCommand{offset, batch.get_base_offset(), batch.get_end_offset()});

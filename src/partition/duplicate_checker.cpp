@@ -110,8 +110,8 @@ void DuplicateChecker::stop_leading() {
 
 void DuplicateChecker::start_check() {
   if (!checks_.front().responder) return finish_check(Comparison::kUnreadable);
-  context_.segments.read_batches(checks_.front().original.base_offset, 1,
-                                 [this](const Result<Buffer>& stored) { compare_records(stored); });
+  context_.records.read_batch(checks_.front().original.base_offset,
+                              [this](const Result<Buffer>& stored) { compare_records(stored); });
 }
 
 void DuplicateChecker::compare_records(const Result<Buffer>& stored) {

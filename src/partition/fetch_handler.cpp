@@ -94,7 +94,7 @@ void FetchHandler::run_fetch(Iterator fetch) {
     if (request.min_size > 0 && suspend_fetch(fetch->second, request.min_size)) return;
     return finish_fetch(fetch, Status::kOk);
   }
-  context_.segments.read_batches(
+  context_.records.read_batches(
       request.offset, request.max_size,
       [this, id = fetch->first, read_limit = log.end_offset](Result<Buffer> batches) {
         handle_read(id, read_limit, std::move(batches));

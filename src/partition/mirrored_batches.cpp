@@ -10,10 +10,8 @@ std::uint32_t count_mirrored_offsets(Bytes records) {
   constexpr Offset kMaxBaseOffset{INT64_MAX / 4};
   const Offset start = BatchView(records).get_base_offset();
   if (start < Offset{0} || start > kMaxBaseOffset) return 0;
-  if (is_skip_batch(records)) {
-    const std::int32_t last_delta = batch_field::LastOffsetDelta::load(records.data());
-    return last_delta < 0 ? 0 : static_cast<std::uint32_t>(last_delta) + 1;
-  }
+  if (is_skip_batch(records))
+    return std::max<std::int64_t>(BatchView(records).get_offset_count(), 0);
   Offset end = start;
   while (const std::optional<BatchView> batch = storage::take_batch(records)) {
     if (batch->get_base_offset() != end || batch->is_idempotent()) return 0;

@@ -108,11 +108,7 @@ void OffsetHandler::start_time_query(Offset start) {
     decompression_queue_->submit_job([find_record](io::Disk& /*disk*/) { return find_record(); },
                                      handle_reply);
   };
-  const LogState& log = context_.state.log;
-  start = std::max(start, log.skip_to_timestamp(timestamp));
-  if (!log.delayed_deletions.empty())
-    start = std::max(start, log.delayed_deletions.back().deletion.batch_start);
-  context_.segments.find_batch_by_time(start, timestamp, search_batch);
+  context_.records.find_batch_by_time(start, timestamp, search_batch);
 }
 
 // The first lookup succeeds unless the record with the highest timestamp of a span is deleted.

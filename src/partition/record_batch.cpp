@@ -28,9 +28,9 @@ void set_max_timestamp(MutableBytes batch, std::int64_t timestamp) {
 }
 
 // Reads the fields of records. The first failure ends the input, so later reads fail too.
-class RecordReader {
+class FieldReader {
  public:
-  explicit RecordReader(Bytes input) : input_(input) {}
+  explicit FieldReader(Bytes input) : input_(input) {}
 
   // Reads a zigzag varint whose value must fit in Integer.
   template <typename Integer>
@@ -85,15 +85,19 @@ class RecordReader {
   bool has_failed_ = false;
 };
 
-// Parses the record at index of batch. It sets record.headers only if should_keep_headers.
-[[gnu::flatten]] bool parse_record(Bytes bytes, BatchView batch, std::int32_t index,
+// Parses a record of batch whose offset delta must exceed delta, and stores that delta. It sets
+// record.headers only if should_keep_headers.
+[[gnu::flatten]] bool parse_record(Bytes bytes, BatchView batch, std::int32_t& delta,
                                    bool should_keep_headers, Record& record) {
-  RecordReader reader(bytes);
+  FieldReader reader(bytes);
   reader.read_bytes(1);
   if (__builtin_add_overflow(batch.get_base_timestamp(), reader.read_varint<std::int64_t>(),
-                             &record.timestamp) ||
-      reader.read_varint<std::int32_t>() != index ||
-      __builtin_add_overflow(batch.get_base_offset().value, index, &record.offset.value)) {
+                             &record.timestamp)) {
+    return false;
+  }
+  const std::int32_t previous_delta = std::exchange(delta, reader.read_varint<std::int32_t>());
+  if (delta <= previous_delta || delta >= batch.get_offset_count() ||
+      __builtin_add_overflow(batch.get_base_offset().value, delta, &record.offset.value)) {
     return false;
   }
   record.key = reader.read_nullable_bytes();
@@ -126,10 +130,11 @@ Result<> visit_records(BatchView batch, VisitOptions options, const auto& visito
     }
     records = decompressed;
   }
-  RecordReader reader(records);
+  FieldReader reader(records);
   Record record;
+  std::int32_t delta = -1;
   for (std::int32_t index = 0; index < batch.get_record_count(); ++index) {
-    if (!parse_record(reader.read_prefixed_bytes(), batch, index, options.should_keep_headers,
+    if (!parse_record(reader.read_prefixed_bytes(), batch, delta, options.should_keep_headers,
                       record)) {
       return make_error(ErrorCode::kCorruption,
                         "record index={} of record_count={} is malformed or has a wrong offset",
@@ -191,12 +196,12 @@ tl::expected<void, BatchError> validate_header(BatchView batch, const BatchLimit
                             "transactional, control or log-append-time batches",
                             batch.get_attributes());
   }
-  const std::int32_t last_delta = batch_field::LastOffsetDelta::load(batch.get_bytes().data());
   if ((batch.get_base_offset() != Offset{0} && !limits.is_mirror_target) ||
-      batch.get_record_count() <= 0 || last_delta != batch.get_record_count() - 1) {
+      batch.get_record_count() <= 0 || batch.get_offset_count() != batch.get_record_count()) {
     return make_batch_error(Status::kInvalidRecord,
                             "base_offset={} and last_offset_delta={} do not match record_count={}",
-                            batch.get_base_offset(), last_delta, batch.get_record_count());
+                            batch.get_base_offset(), batch.get_offset_count() - 1,
+                            batch.get_record_count());
   }
   if (batch.is_idempotent() && (batch.get_base_sequence() < 0 || batch.get_producer_epoch() < 0)) {
     return make_batch_error(

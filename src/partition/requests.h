@@ -225,7 +225,7 @@ struct PreviewRetentionRequest {
 inline vsr::Request make_append_request(Buffer batch) {
   const std::uint32_t offset_count = is_mirrored(batch)
                                          ? count_mirrored_offsets(batch)
-                                         : storage::BatchView(batch).get_record_count();
+                                         : storage::BatchView(batch).get_offset_count();
   return {.operation = static_cast<std::uint8_t>(Operation::kAppend),
           .version = get_request_version<AppendReply>(),
           .offset_count = offset_count,

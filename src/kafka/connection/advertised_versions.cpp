@@ -1,19 +1,11 @@
 #include "kafka/connection/advertised_versions.h"
 
-#include "format/features.h"
 #include "kafka/protocol/requests.h"
 
 namespace vrlog::kafka {
 namespace {
 
 using namespace protocol;
-
-// A release that lacks feature supports the request api_key only up to max_version.
-struct VersionLimit {
-  Feature feature{};
-  std::int16_t api_key = 0;
-  ApiVersion max_version = 0;
-};
 
 constexpr auto kVersionLimits = std::to_array<VersionLimit>({
     {Feature::kJoinGroup9, JoinGroupRequest::kApi.key, 7},
@@ -27,13 +19,16 @@ constexpr auto kVersionLimits = std::to_array<VersionLimit>({
 
 }  // namespace
 
-ApiVersion get_max_advertised_version(const Api& api, FormatVersion floor) {
+std::span<const VersionLimit> get_version_limits() { return kVersionLimits; }
+
+std::optional<ApiVersion> find_max_advertised_version(const Api& api, FormatVersion floor,
+                                                      std::span<const VersionLimit> limits) {
   ApiVersion version = api.max_version;
-  for (const VersionLimit& limit : kVersionLimits) {
+  for (const VersionLimit& limit : limits) {
     if (limit.api_key == api.key && !has_feature(floor, limit.feature))
       version = std::min(version, limit.max_version);
   }
-  return version;
+  return version < api.min_version ? std::nullopt : std::optional(version);
 }
 
 bool has_withdrawn_version(FormatVersion previous_floor, FormatVersion floor) {

@@ -124,7 +124,8 @@ void handle_request(const CallPointer& call, const ApiVersionsRequest& request) 
   const FormatVersion floor = call->context.backend.get_format_floor();
   for_each_request_type([&]<typename Request>(std::type_identity<Request>) {
     constexpr Api kApi = Request::kApi;
-    response.apis.push_back({kApi.key, kApi.min_version, get_max_advertised_version(kApi, floor)});
+    if (const auto max_version = find_max_advertised_version(kApi, floor))
+      response.apis.push_back({kApi.key, kApi.min_version, *max_version});
   });
   call->send_response<ApiVersionsRequest>(response);
 }

@@ -68,8 +68,12 @@ class BatchView {
   }
   Bytes get_bytes() const { return {data_, get_size()}; }
   Offset get_base_offset() const { return Offset{batch_field::BaseOffset::load(data_)}; }
-  // The offset that follows the last record.
-  Offset get_end_offset() const { return get_base_offset() + get_record_count(); }
+  // The number of offsets that the batch takes. A produced batch has a record for each.
+  std::int64_t get_offset_count() const {
+    return std::int64_t{batch_field::LastOffsetDelta::load(data_)} + 1;
+  }
+  // The base offset of the next batch.
+  Offset get_end_offset() const { return get_base_offset() + get_offset_count(); }
   LeaderEpoch get_leader_epoch() const {
     return LeaderEpoch{batch_field::PartitionLeaderEpoch::load(data_)};
   }
@@ -86,12 +90,12 @@ class BatchView {
   const std::uint8_t* data_;
 };
 
-// Returns whether bytes start with a whole batch whose record count is positive.
+// Returns whether bytes start with a whole batch whose record and offset counts are positive.
 inline bool starts_with_batch(Bytes bytes) {
   if (bytes.size() < kBatchHeaderSize) return false;
   const std::size_t size = BatchView(bytes).get_size();
   return size >= kBatchHeaderSize && size <= std::min(bytes.size(), kMaxStoredBatchSize) &&
-         BatchView(bytes).get_record_count() > 0;
+         BatchView(bytes).get_record_count() > 0 && BatchView(bytes).get_offset_count() > 0;
 }
 
 // Hot paths call starts_with_batch instead: GCC copies the optional through the stack.

@@ -97,12 +97,12 @@ struct Cursor {
   void advance_past(BatchView batch, SegmentLayout layout = kSegmentLayout1) {
     if (layout == kCompactLayout)
       return advance_past_compact(batch, get_compact_size(batch, context));
-    offset += batch.get_record_count();
+    offset += batch.get_offset_count();
     position += batch.get_size();
   }
 
   void advance_past_compact(BatchView batch, std::size_t compact_size) {
-    offset += batch.get_record_count();
+    offset += batch.get_offset_count();
     position += compact_size;
     context = make_compact_context(batch);
   }

@@ -33,6 +33,25 @@ Buffer set_payload(const Buffer& batch, Bytes payload) {
   });
 }
 
+TEST(RecordBatch, WithFewerRecordsThanOffsetsIsReadButNotProduced) {
+  const std::vector<Record> records{{.value = "a"}, {.value = "b"}};
+  const Buffer sparse =
+      set_field<batch_field::LastOffsetDelta>(edit_batch(build_batch(records),
+                                                         [](BufferBuilder& copy) {
+                                                           // The last record ends with its offset
+                                                           // delta, no key, "b" and no header.
+                                                           *(copy.data() + copy.size() - 5) = 2 * 3;
+                                                         }),
+                                              4);
+  EXPECT_EQ(BatchView(sparse).get_end_offset(), Offset{5});
+  std::vector<Offset> offsets;
+  const auto add_offset = [&](const Record& record) { offsets.push_back(record.offset); };
+  EXPECT_TRUE(for_each_record(sparse, add_offset));
+  EXPECT_EQ(offsets, (std::vector{Offset{0}, Offset{3}}));
+  EXPECT_EQ(get_status(sparse), Status::kInvalidRecord);
+  EXPECT_FALSE(for_each_record(set_field<batch_field::LastOffsetDelta>(sparse, 2), add_offset));
+}
+
 class Codec : public testing::TestWithParam<Compression> {};
 
 INSTANTIATE_TEST_SUITE_P(All, Codec,
