@@ -1,5 +1,6 @@
 #include "control/cluster_settings.h"
 
+#include "base/user_names.h"
 #include "control/policy/layout.h"
 #include "control/setting_rules.h"
 
@@ -10,7 +11,10 @@ constexpr SettingRule kAutomaticCreation{
     .name = "auto.create.topics.enable", .default_value = "false", .alternatives = "true"};
 constexpr SettingRule kPartitionCount{"num.partitions", "1", kPlainUnits, 1,
                                       kMaxTopicPartitionCount};
-constexpr std::array kRules{kAutomaticCreation, kPartitionCount};
+// A new cluster sets it. It is off in others, so that no roll locks out their clients.
+constexpr SettingRule kAnonymousRestriction{
+    .name = kAnonymousRestrictionSetting, .default_value = "false", .alternatives = "true"};
+constexpr std::array kRules{kAnonymousRestriction, kAutomaticCreation, kPartitionCount};
 
 EffectiveSetting get_effective_setting(const ClusterMetadata& metadata, const SettingRule& rule) {
   const Topic* topic = metadata.find_topic(kControlTopic);
@@ -32,6 +36,10 @@ std::vector<EffectiveSetting> list_cluster_settings(const ClusterMetadata& metad
 Result<> store_cluster_setting(const std::string& name, const std::optional<std::string>& value,
                                TopicSettings& settings) {
   return TRY(get_rule(kRules, name))->store_value(name, value, settings);
+}
+
+bool is_anonymous_restricted(const ClusterMetadata& metadata) {
+  return get_effective_setting(metadata, kAnonymousRestriction).value == "true";
 }
 
 bool is_topic_creation_automatic(const ClusterMetadata& metadata) {

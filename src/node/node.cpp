@@ -30,6 +30,7 @@
 #include "node/salvage_operations.h"
 #include "node/schemas.h"
 #include "node/shard_conditions.h"
+#include "node/topic_promotion.h"
 #include "replica/lifecycle/superseded_copy.h"
 
 namespace vrlog::node {
@@ -176,6 +177,9 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     } else if (operation == "topic.alter") {
       alter_topic(shards_, *agent_, options_.control.record_deletion_delay, arguments,
                   std::move(is_client_connected), std::move(on_done));
+    } else if (operation == "topic.promote") {
+      promote_topic(shards_, *agent_, arguments, std::move(is_client_connected),
+                    std::move(on_done));
     } else if (operation == "partition.undelete_records") {
       undelete_records(shards_, arguments, std::move(on_done));
     } else if (operation == "node.confirm_restore") {
@@ -452,7 +456,11 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     const control::NodeInfo* registered = agent_->get_metadata()->find_node(options_.node_id);
     if (registered != nullptr && registered->process_id == identity_.process_id)
       boot_positions_.release_positions(*store_);
-    return load_.add_load(make_storage_report());
+    control::NodeReport report = load_.add_load(make_storage_report());
+    for (const replica::VolumeStatus& volume : volumes_.list_statuses()) {
+      if (volume.report) report.disks.push_back(*volume.report);
+    }
+    return report;
   }
 
   control::NodeReport make_storage_report() const {

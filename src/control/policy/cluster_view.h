@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "base/rate_meter.h"
 #include "control/leader_table.h"
 #include "control/metadata.h"
 #include "control/options.h"
@@ -34,6 +35,8 @@ struct NodeObservation {
 // The report of the highest leader epoch. Its sender may have stopped leading.
 struct GroupObservation : GroupReport {
   NodeId leader;
+  // Of the increases of stored_size.
+  RateMeter append_meter;
 };
 
 struct PermitRequest {
@@ -42,6 +45,14 @@ struct PermitRequest {
   std::string build_id;
   // `upgrade pause` stops such a request even if it is a rollback.
   bool precedes_pause = false;
+};
+
+// Replicas that no node has the space for.
+struct SpaceShortfall {
+  std::size_t replica_count = 0;
+  std::uint64_t size = 0;
+  // The most urgent of their groups.
+  GroupId first_group;
 };
 
 struct Move {
@@ -96,6 +107,14 @@ class ClusterView {
   std::optional<MonotonicTime> find_primary_loss_time(GroupId group) const;
   std::uint64_t get_stored_size(GroupId group) const;
 
+  // Returns a copy that has neither uncommitted changes nor reports of groups. It takes no time for
+  // each group, and leaves this view as it was.
+  ClusterView copy_without_groups();
+  // Adds the report that source has of group to such a copy.
+  void copy_group_report(const ClusterView& source, GroupId group);
+  void reserve_group_reports(std::size_t group_count) { groups_.reserve(group_count); }
+  std::size_t count_groups() const;
+
   // Returns the nodes that are not decommissioned.
   std::vector<std::shared_ptr<const NodeInfo>> list_nodes() const;
   // Returns the groups that have node as a member or target, until the next change of assignments.
@@ -124,7 +143,14 @@ class ClusterView {
   // Also has the leaders that this node knew before it became the primary. May be null.
   const LeaderTable* leaders = nullptr;
   // The moves of the running rebalance that have not started. A new primary plans them again.
-  std::optional<std::vector<Move>> pending_moves;
+  // It also has those that the last step started. Null until they are planned.
+  std::shared_ptr<const std::vector<Move>> pending_moves;
+  // If true, `rebalance.start` leaves the plan to the next step, which runs off the event loop.
+  bool defers_planning = false;
+  // Counts the calls of `rebalance.start`. Each outdates the step that is being planned.
+  std::uint64_t rebalance_command_count = 0;
+  // As of the last repair plan.
+  SpaceShortfall repair_shortfall;
 
  private:
   void append_delta(MetadataDelta delta);
