@@ -30,9 +30,29 @@ enum class ErrorCode : std::uint8_t {
   kRestartRequired,
 };
 
+// Tells apart the errors of one ErrorCode, wherever a caller acts on the difference. No code may
+// match a message instead. Nodes exchange the values, so they never change.
+enum class ErrorCause : std::uint8_t {
+  kNone,
+  // A file of a data directory cannot be used.
+  kStoredFile,
+  kDamagedRecords,
+  // The node runs no replica of the group.
+  kNoReplica,
+  // The topic with the given name has another ID.
+  kTopicId,
+  // The control group has refused this argument of a topic.
+  kTopicName,
+  kPartitionCount,
+  kAssignments,
+  // A later change has ended the upgrade or format change that the call polls.
+  kEndedProcess,
+};
+
 struct Error {
   ErrorCode code = ErrorCode::kInvalidArgument;
   std::string message;
+  ErrorCause cause = ErrorCause::kNone;
 };
 
 template <typename Value = void>
@@ -45,6 +65,15 @@ template <typename... Arguments>
     ErrorCode code, fmt::format_string<const Arguments&...> pattern,
     const Arguments&... arguments) {
   return tl::unexpected<Error>(format_error(code, pattern, fmt::make_format_args(arguments...)));
+}
+
+template <typename... Arguments>
+[[nodiscard, gnu::cold]] tl::unexpected<Error> make_error(
+    ErrorCode code, ErrorCause cause, fmt::format_string<const Arguments&...> pattern,
+    const Arguments&... arguments) {
+  tl::unexpected<Error> error = make_error(code, pattern, arguments...);
+  error.value().cause = cause;
+  return error;
 }
 
 template <typename Value>

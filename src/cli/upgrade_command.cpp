@@ -3,7 +3,6 @@
 
 #include "cli/admin_command.h"
 #include "cli/commands.h"
-#include "control/admin/operations.h"
 #include "format/support.h"
 #include "node/config/toml.h"
 #include "node/process/build_info.h"
@@ -85,7 +84,7 @@ Result<Json> call_revert(AdminCall& call) {
   }
   Result<Json> result = call_until_complete(call);
   if (result || result.error().code != ErrorCode::kFailedPrecondition ||
-      result.error().message.starts_with(control::kEndedProcessPrefix))
+      result.error().cause == ErrorCause::kEndedProcess)
     return result;
   // Primaries report periodically, so a refusal can name a feature whose use has just ended.
   std::this_thread::sleep_for(2s);

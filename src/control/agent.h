@@ -159,7 +159,8 @@ class Agent {
   virtual void withdraw_group(GroupId group) = 0;
   // Sets why the local replica of group is not voting or has no primary, for `cluster status`. An
   // empty reason clears it.
-  virtual void report_replica_problem(GroupId group, std::string reason) = 0;
+  virtual void report_replica_problem(GroupId group, std::string reason,
+                                      ReplicaProblem code = ReplicaProblem::kOther) = 0;
   // A client or the router needs the leader of group. While no control primary is reachable, the
   // Agent asks the group's replicas, at a limited rate. Otherwise it does nothing.
   virtual void refresh_leader(GroupId group) = 0;

@@ -12,6 +12,35 @@ auto* find_reports(auto& message) {
   return reports;
 }
 
+auto* find_failure(auto& message) {
+  auto* reply = std::get_if<CallReply>(&message);
+  return reply == nullptr ? nullptr : std::get_if<Failure>(&reply->body);
+}
+
+bool has_codes(const Message& message) {
+  const Failure* failure = find_failure(message);
+  const ReportSet* reports = find_reports(message);
+  return (failure != nullptr && failure->cause != ErrorCause::kNone) ||
+         (reports != nullptr && !reports->problem_codes.empty());
+}
+
+Message remove_codes(Message message) {
+  if (Failure* failure = find_failure(message)) failure->cause = ErrorCause::kNone;
+  if (ReportSet* reports = find_reports(message)) reports->problem_codes.clear();
+  return message;
+}
+
+void derive_codes(Message& message) {
+  if (Failure* failure = find_failure(message))
+    failure->cause = format::decode_legacy_cause(failure->message);
+  ReportSet* reports = find_reports(message);
+  if (reports == nullptr) return;
+  for (const auto& [group, reason] : reports->replica_problems) {
+    const ReplicaProblem code = format::decode_legacy_problem(reason);
+    if (code != ReplicaProblem::kOther) reports->problem_codes[group] = code;
+  }
+}
+
 }  // namespace
 
 std::string describe_duplicate_node(NodeId node, const io::Address& address) {
@@ -31,6 +60,8 @@ FormatVersion get_digest_state_version(const Message& message) {
 }
 
 Buffer encode_message(const Message& message, FormatVersion version) {
+  if (!has_feature(version, Feature::kFailureCodes) && has_codes(message))
+    return encode_message(remove_codes(message), version);
   const auto encode_value = [&](const auto& value) { return format::encode_frame(value, version); };
   const auto has_newer_state = [&](const GroupReport& report) {
     return version < get_first_version(report.digest_state);
@@ -52,6 +83,7 @@ Buffer encode_message(const Message& message, FormatVersion version) {
 Result<Message> decode_message(const format::Frame& frame) {
   Message message;
   TRY(format::dispatch_frame<Message>(frame, [&](auto value) { message = std::move(value); }));
+  if (!has_feature(frame.envelope.version, Feature::kFailureCodes)) derive_codes(message);
   return message;
 }
 

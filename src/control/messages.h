@@ -3,6 +3,7 @@
 #include "control/metadata.h"
 #include "control/reports.h"
 #include "format/envelope.h"
+#include "format/failure_codes.h"
 #include "format/features.h"
 
 // The frames that Agents exchange. A session is a Register, a SessionStart, and then Heartbeats one
@@ -198,17 +199,20 @@ static_assert(static_cast<ErrorCode>(FailureCode::kTimeout) == ErrorCode::kTimeo
 struct Failure {
   FailureCode code = FailureCode::kInvalidArgument;
   std::string message;
+  ErrorCause cause = ErrorCause::kNone;
 
   static void visit_fields(auto& self, auto& field) {
     field("code", self.code);
     field("message", self.message);
+    field("cause", self.cause, Feature::kFailureCodes);
   }
 };
 
 inline Failure make_failure(const Error& error) {
   return {.code = error.code <= ErrorCode::kTimeout ? static_cast<FailureCode>(error.code)
                                                     : FailureCode::kFailedPrecondition,
-          .message = error.message};
+          .message = error.message,
+          .cause = error.cause};
 }
 
 using RequestBody =

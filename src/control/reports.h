@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/records.h"
+#include "format/failure_codes.h"
 #include "format/features.h"
 
 // What a node tells the control primary. All of it is soft state.
@@ -102,9 +103,6 @@ struct MissedRevert {
   FormatVersion format_floor;
 };
 
-// Starts the replica problem of a replica that has stopped because of a fork.
-inline constexpr std::string_view kForkProblemPrefix = "it has stopped at a fork";
-
 // Everything that a node reports, or what changed since its previous heartbeat.
 struct ReportSet {
   NodeReport node;
@@ -112,12 +110,15 @@ struct ReportSet {
   std::vector<GroupId> withdrawn_groups;
   // An empty reason clears the problem.
   std::map<GroupId, std::string> replica_problems;
+  // The codes of replica_problems, except ReplicaProblem::kOther.
+  std::map<GroupId, ReplicaProblem> problem_codes;
 
   static void visit_fields(auto& self, auto& field) {
     field("node", self.node);
     field("groups", self.groups);
     field("withdrawn_groups", self.withdrawn_groups);
     field("replica_problems", self.replica_problems);
+    field("problem_codes", self.problem_codes, Feature::kFailureCodes);
   }
 };
 

@@ -114,12 +114,13 @@ std::int64_t get_integer_setting(const TopicSettings& settings, std::string_view
 Result<> validate_topic_name(const std::string& name) {
   if (!is_valid_topic_name(name)) {
     return make_error(
-        ErrorCode::kInvalidArgument,
+        ErrorCode::kInvalidArgument, ErrorCause::kTopicName,
         "topic name {:?} is invalid: use 1 to {} ASCII letters, digits, '.', '_' or '-'",
         name.substr(0, kMaxTopicNameLength + 1), kMaxTopicNameLength);
   }
   if (name == kControlTopicName || name == kConsumerGroupTopicName) {
-    return make_error(ErrorCode::kInvalidArgument, "topic name {:?} is reserved", name);
+    return make_error(ErrorCode::kInvalidArgument, ErrorCause::kTopicName,
+                      "topic name {:?} is reserved", name);
   }
   return {};
 }

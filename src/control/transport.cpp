@@ -68,7 +68,7 @@ Error Transport::convert_failure(const ReplyBody& body) {
   const Failure* failure = std::get_if<Failure>(&body);
   if (failure == nullptr)
     return {ErrorCode::kCorruption, fmt::format("unexpected reply type={}", body.index())};
-  return {static_cast<ErrorCode>(failure->code), failure->message};
+  return {static_cast<ErrorCode>(failure->code), failure->message, failure->cause};
 }
 
 void Transport::start_call(NodeId node, RequestBody request, Duration timeout,

@@ -56,6 +56,8 @@ enum class Feature : std::uint8_t {
   kWalOverflow = 7,         // A WAL can continue in an overflow file.
 
   kVolumePositions = 8,  // NodeReport::volumes and WalWitness::volumes
+
+  kFailureCodes = 8,  // CallFailure::code, control::Failure::cause, ReportSet::problem_codes
 };
 
 constexpr FormatVersion get_first_version(Feature feature) {

@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/completion.h"
-#include "control/reports.h"
+#include "format/failure_codes.h"
 #include "replica/history/history_verifier.h"
 
 namespace vrlog::node {
@@ -39,7 +39,7 @@ struct ClusterVerifier::Run {
                other.at("partition") == group.at("partition");
       };
       const std::string reason = group.value("reason", "");
-      if (reason.find(control::kForkProblemPrefix) == std::string::npos ||
+      if (!group.value("has_forked_replica", format::is_legacy_fork_reason(reason)) ||
           std::any_of(differences.begin(), differences.end(), is_same_group)) {
         continue;
       }

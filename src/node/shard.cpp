@@ -300,7 +300,7 @@ void Shard::call_local_replica(GroupId group, const CallArguments& arguments,
                                      : nullptr) {
           segments->serve_call(arguments, std::move(reply));
         } else {
-          reply(CallResult(CallFailure{std::string(kNoReplicaMessage)}));
+          reply(CallResult(replica::make_no_replica_failure()));
         }
       });
 }
@@ -399,8 +399,11 @@ Result<> Shard::handle_frame(const net::FrameSource& source, const format::Frame
   }
   using Message = std::variant<ForwardedRequests, ForwardedReplies, ReplicaCall, ReplicaCallReply,
                                HeartbeatBundle, HealthReport, RollbackNotice, SilenceNotice>;
-  return format::dispatch_frame<Message>(
-      frame, [&](auto message) { handle_message(source, std::move(message)); });
+  return format::dispatch_frame<Message>(frame, [&]<typename Value>(Value message) {
+    if constexpr (std::is_same_v<Value, replica::ReplicaCallReply>)
+      message.derive_newer_fields(frame.envelope.version);
+    handle_message(source, std::move(message));
+  });
 }
 
 // On a slow link, the sender's heartbeats wait behind a large frame for longer than
@@ -454,6 +457,7 @@ void Shard::handle_message(const net::FrameSource& source, const ReplicaCall& me
 // Copying and checksumming a chunk of records would delay the shard's appends by about 0.5 ms.
 void Shard::send_call_reply(net::ConnectionId connection, ReplicaCallReply reply) {
   const FormatVersion version = get_call_version(reply.result, peers_.format_level);
+  reply.clear_newer_fields(version);
   if (!std::holds_alternative<ReadRecords::Reply>(reply.result) &&
       !std::holds_alternative<ReadSnapshotPart::Reply>(reply.result)) {
     return network_->send_reply(connection, format::encode_frame(reply, version));

@@ -246,7 +246,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
   }
 
   void handle_segment_error(const Error& error) override {
-    context_.host.report_fatal_error(error);
+    context_.host.report_fatal_error({error.code, error.message, ErrorCause::kStoredFile});
   }
   void handle_backlog_change() override { context_.host.resume_applying(); }
   Offset get_applied_end() const override { return log_.end_offset; }

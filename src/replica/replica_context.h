@@ -35,7 +35,8 @@ class ReplicaOwner {
   // no event to the replica inside the call.
   virtual void set_needs_repair(GroupId group, bool needs_repair) = 0;
   virtual bool has_node_failed(NodeId node) = 0;
-  virtual void handle_fatal_error(const Error& error) = 0;
+  // Fails the volume if it has caused error, and otherwise stops the node.
+  virtual void handle_replica_error(const Error& error) = 0;
 };
 
 // What the replicas of one shard share.

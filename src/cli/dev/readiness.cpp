@@ -3,8 +3,8 @@
 #include <set>
 
 #include "cli/progress.h"
+#include "format/failure_codes.h"
 #include "node/config/config.h"
-#include "vsr/status.h"
 
 namespace vrlog::cli {
 namespace {
@@ -74,7 +74,8 @@ Result<> confirm_restore_if_alone(const std::vector<LocalNode>& nodes, NodeLaunc
     for (const nlohmann::json& replica : replicas) {
       // Nobody has chosen this loss, as they have that of a restore.
       const std::string reason = replica.value("wait_reason", "");
-      if (reason.starts_with(vsr::kLostWritesPrefix))
+      if (replica.value("has_lost_writes",
+                        format::decode_legacy_problem(reason) == ReplicaProblem::kLostWrites))
         return make_error(ErrorCode::kFailedPrecondition, "a replica waits because {}", reason);
     }
     // A learner stands for a replica whose files are lost, which no restore of this node explains.

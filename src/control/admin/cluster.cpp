@@ -175,7 +175,12 @@ void add_group_status(const ClusterView& view, std::size_t max_groups, Json& sta
   });
   Json groups = Json::array();
   for (const auto& [health, group] : unhealthy_groups) {
-    if (groups.size() < max_groups) groups.push_back(make_partition_json(view, group));
+    if (groups.size() == max_groups) break;
+    groups.push_back(make_partition_json(view, group));
+    groups.back()["has_forked_replica"] =
+        std::ranges::any_of(view.get_forked_nodes(), [&view, group = group](NodeId node) {
+          return view.is_up(node) && view.get_problem_code(node, group) == ReplicaProblem::kForked;
+        });
   }
   if (!unhealthy_groups.empty()) {
     const GroupId worst = unhealthy_groups.begin()->second;

@@ -39,7 +39,7 @@ Result<std::map<GroupId, Assignment>> parse_assignments(const ClusterView& view,
                                                         std::uint32_t partition_count,
                                                         const Json& node_lists) {
   if (!node_lists.is_array() || node_lists.size() != partition_count - first_index) {
-    return make_error(ErrorCode::kInvalidArgument,
+    return make_error(ErrorCode::kInvalidArgument, ErrorCause::kAssignments,
                       "assignments must list the nodes of {} new partitions",
                       partition_count - first_index);
   }
@@ -57,8 +57,8 @@ Result<std::map<GroupId, Assignment>> parse_assignments(const ClusterView& view,
                      "one rack would have too many of the replicas; spread them over the {} racks",
                      rack_count);
     if (!nodes) {
-      return make_error(ErrorCode::kInvalidArgument, "assignments of partition={}: {}",
-                        group.partition, nodes.error().message);
+      return make_error(ErrorCode::kInvalidArgument, ErrorCause::kAssignments,
+                        "assignments of partition={}: {}", group.partition, nodes.error().message);
     }
     assignments[group] = make_founding_assignment(metadata, group, *nodes, topic.format_version);
     ++group.partition;

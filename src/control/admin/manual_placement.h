@@ -6,7 +6,7 @@
 namespace vrlog::control {
 
 // Like place_partitions, but node_lists has the nodes of the partitions from first_index to
-// partition_count. The message of each error starts with "assignments".
+// partition_count. An invalid list has ErrorCause::kAssignments.
 Result<std::map<GroupId, Assignment>> parse_assignments(const ClusterView& view,
                                                         const TopicDefinition& topic,
                                                         std::uint32_t first_index,

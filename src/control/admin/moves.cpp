@@ -6,7 +6,6 @@
 #include "control/policy/redundancy.h"
 #include "control/policy/repair.h"
 #include "control/text.h"
-#include "vsr/wait_reasons.h"
 
 namespace vrlog::control {
 namespace {
@@ -119,11 +118,9 @@ Result<std::vector<NodeId>> get_requested_targets(const Assignment& assignment,
 
 // Whether the member on node can still vote, if only after a view change or an operator's command.
 bool may_have_replica(const ClusterView& view, GroupId group, NodeId node) {
-  const auto& problems = view.get_observation(node).replica_problems;
-  const auto problem = problems.find(group);
-  return !view.is_down(node) &&
-         (problem == problems.end() || (!problem->second.starts_with(vsr::kLearnerWaitReason) &&
-                                        !problem->second.starts_with(vsr::kUnusableWaitReason)));
+  const ReplicaProblem problem = view.get_problem_code(node, group);
+  return !view.is_down(node) && problem != ReplicaProblem::kNeedsPrimary &&
+         problem != ReplicaProblem::kUnusable;
 }
 
 }  // namespace

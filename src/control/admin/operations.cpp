@@ -154,7 +154,8 @@ Json make_progress_json(const std::string& waiting_for) {
 
 Result<> check_may_start(const Arguments& arguments, std::string_view process_name) {
   if (!TRY(arguments.get_value("is_poll", false))) return {};
-  return make_error(ErrorCode::kFailedPrecondition, "{}{}", kEndedProcessPrefix, process_name);
+  return make_error(ErrorCode::kFailedPrecondition, ErrorCause::kEndedProcess,
+                    "a later change has ended the {}", process_name);
 }
 
 }  // namespace vrlog::control

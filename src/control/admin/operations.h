@@ -17,9 +17,6 @@ enum class OperationKind : std::uint8_t {
   kNonIdempotent,
 };
 
-// Starts the message for a poll of a process that has been ended.
-inline constexpr std::string_view kEndedProcessPrefix = "a later change has ended the ";
-
 bool is_read_operation(std::string_view name);
 
 struct RackName {

@@ -72,8 +72,8 @@ Result<Json> delete_topic(ClusterView& view, const Arguments& arguments) {
       TRY(select_topics(view, TRY(arguments.get_value<std::string>("name")), id, should_purge));
   const Topic& newest = *topics.front();
   if (id && id != newest.id)
-    return make_error(ErrorCode::kNotFound, "topic_id={} is not that of topic {:?}", *id,
-                      newest.name);
+    return make_error(ErrorCode::kNotFound, ErrorCause::kTopicId,
+                      "topic_id={} is not that of topic {:?}", *id, newest.name);
   if (newest.is_internal()) {
     return make_error(ErrorCode::kInvalidArgument, "the internal topic {:?} cannot be deleted",
                       newest.name);

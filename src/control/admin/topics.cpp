@@ -75,7 +75,7 @@ Result<> check_partition_capacity(const ClusterMetadata& metadata, std::size_t a
   }
   if (total_count <= kMaxClusterPartitionCount) return {};
   return make_error(
-      ErrorCode::kInvalidArgument,
+      ErrorCode::kInvalidArgument, ErrorCause::kPartitionCount,
       "partitions={} would bring the cluster to {} partitions; the limit is {}{}", partition_count,
       total_count, kMaxClusterPartitionCount,
       oldest_deleted == nullptr
@@ -94,8 +94,9 @@ Result<Json> store_topic(ClusterView& view, const TopicDefinition& topic,
   const std::size_t old_count = existing == nullptr ? 0 : existing->partitions.size();
   const std::size_t min_count = std::max<std::size_t>(old_count, 1);
   if (partition_count < min_count || partition_count > kMaxTopicPartitionCount) {
-    return make_error(ErrorCode::kInvalidArgument, "partitions={} is outside [{}, {}]",
-                      partition_count, min_count, kMaxTopicPartitionCount);
+    return make_error(ErrorCode::kInvalidArgument, ErrorCause::kPartitionCount,
+                      "partitions={} is outside [{}, {}]", partition_count, min_count,
+                      kMaxTopicPartitionCount);
   }
   MetadataDelta delta{.next_topic_id = std::max(metadata.next_topic_id, topic.id + 1),
                       .topics = {topic}};

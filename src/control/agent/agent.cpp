@@ -93,8 +93,8 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
 
   void report_group(GroupReport report) override { session_.report_group(std::move(report)); }
   void withdraw_group(GroupId group) override { session_.withdraw_group(group); }
-  void report_replica_problem(GroupId group, std::string reason) override {
-    session_.report_replica_problem(group, std::move(reason));
+  void report_replica_problem(GroupId group, std::string reason, ReplicaProblem code) override {
+    session_.report_replica_problem(group, std::move(reason), code);
   }
 
   void refresh_leader(GroupId group) override {

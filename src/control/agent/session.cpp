@@ -32,7 +32,9 @@ Duration Session::get_outage_duration() const {
 }
 
 ReportSet Session::make_full_report() const {
-  ReportSet reports{.node = context_.host.get_node_report(), .replica_problems = problems_};
+  ReportSet reports{.node = context_.host.get_node_report(),
+                    .replica_problems = problems_,
+                    .problem_codes = problem_codes_};
   for (const auto& [group, report] : groups_) reports.groups.push_back(report);
   return reports;
 }
@@ -56,11 +58,13 @@ void Session::withdraw_group(GroupId group) {
   schedule_heartbeat();
 }
 
-void Session::report_replica_problem(GroupId group, std::string reason) {
+void Session::report_replica_problem(GroupId group, std::string reason, ReplicaProblem code) {
   const auto found = problems_.find(group);
   const bool had_problem = found != problems_.end();
   if (had_problem ? found->second == reason : reason.empty()) return;
   changed_problems_[group] = reason;
+  problem_codes_.erase(group);
+  if (code != ReplicaProblem::kOther) problem_codes_[group] = code;
   if (!had_problem || reason.empty()) schedule_heartbeat();
   if (reason.empty()) {
     problems_.erase(found);
@@ -199,6 +203,10 @@ void Session::send_heartbeat() {
   timer_->start_timer(context_.options.control.heartbeat_interval);
   ReportSet changes{.node = context_.host.get_node_report(),
                     .replica_problems = std::exchange(changed_problems_, {})};
+  for (const auto& [group, reason] : changes.replica_problems) {
+    if (const auto code = problem_codes_.find(group); code != problem_codes_.end())
+      changes.problem_codes.insert(*code);
+  }
   for (const GroupId group : std::exchange(changed_groups_, {})) {
     if (const auto report = groups_.find(group); report != groups_.end()) {
       changes.groups.push_back(report->second);

@@ -25,7 +25,7 @@ class Session {
 
   void report_group(GroupReport report);
   void withdraw_group(GroupId group);
-  void report_replica_problem(GroupId group, std::string reason);
+  void report_replica_problem(GroupId group, std::string reason, ReplicaProblem code);
 
   // Abandons the session, if any, for one with primary.
   void connect_to(NodeId primary);
@@ -66,6 +66,7 @@ class Session {
 
   std::map<GroupId, GroupReport> groups_;
   std::map<GroupId, std::string> problems_;
+  std::map<GroupId, ReplicaProblem> problem_codes_;
   std::set<GroupId> changed_groups_;
   std::map<GroupId, std::string> changed_problems_;
 };

@@ -95,13 +95,23 @@ void ClusterView::merge_reports(NodeId node, const ReportSet& reports) {
   }
   for (const GroupReport& report : reports.groups) merge_group_report(node, report);
   for (const auto& [group, reason] : reports.replica_problems) {
+    observation.problem_codes.erase(group);
     if (reason.empty()) {
       observation.replica_problems.erase(group);
     } else {
       observation.replica_problems[group] = reason;
-      if (reason.starts_with(kForkProblemPrefix)) forked_nodes_.insert(node);
     }
   }
+  for (const auto& [group, code] : reports.problem_codes) {
+    observation.problem_codes[group] = code;
+    if (code == ReplicaProblem::kForked) forked_nodes_.insert(node);
+  }
+}
+
+ReplicaProblem ClusterView::get_problem_code(NodeId node, GroupId group) const {
+  const std::map<GroupId, ReplicaProblem>& codes = get_observation(node).problem_codes;
+  const auto found = codes.find(group);
+  return found == codes.end() ? ReplicaProblem::kOther : found->second;
 }
 
 void ClusterView::merge_group_report(NodeId node, const GroupReport& report) {

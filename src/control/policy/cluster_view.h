@@ -27,6 +27,8 @@ struct NodeObservation {
   // The node refuses clients and fences peers as the deleted topics of this version require.
   MetadataVersion confirmed_version;
   std::map<GroupId, std::string> replica_problems;
+  // See ReportSet.
+  std::map<GroupId, ReplicaProblem> problem_codes;
   // The groups that the node serves as primary now.
   std::set<GroupId> led_groups;
 };
@@ -87,6 +89,8 @@ class ClusterView {
   bool has_control_quorum() const { return control_primary != NodeId{}; }
   const std::set<NodeId>& get_down_nodes() const { return down_nodes_; }
   const std::set<GroupId>& get_mismatched_groups() const { return mismatched_groups_; }
+  // Returns ReplicaProblem::kOther if node reports no problem of group.
+  ReplicaProblem get_problem_code(NodeId node, GroupId group) const;
   // Includes every node that reports a replica that has stopped at a fork.
   const std::set<NodeId>& get_forked_nodes() const { return forked_nodes_; }
   const GroupObservation* find_last_report(GroupId group) const;

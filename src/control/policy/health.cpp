@@ -42,8 +42,7 @@ bool add_disk_problems(const ClusterView& view, GroupId group, std::vector<std::
 // A node that left the group while it was down keeps a replica with another history.
 void add_departed_forks(const ClusterView& view, GroupId group, std::vector<std::string>& reasons) {
   for (const NodeId node : view.get_forked_nodes()) {
-    const std::map<GroupId, std::string>& problems = view.get_observation(node).replica_problems;
-    if (problems.contains(group) && problems.at(group).starts_with(kForkProblemPrefix) &&
+    if (view.get_problem_code(node, group) == ReplicaProblem::kForked &&
         view.get_metadata().find_assignment(group)->membership.find_member(node) == nullptr) {
       reasons.push_back(describe_member_problem(view, group, node));
     }

@@ -3,7 +3,6 @@
 #include "base/log.h"
 #include "control/policy/layout.h"
 #include "control/policy/permits.h"
-#include "vsr/wait_reasons.h"
 
 namespace vrlog::control {
 namespace {
@@ -107,9 +106,7 @@ bool is_decommissioned(const ClusterView& view, NodeId node) {
 
 // Returns whether node reports that it has lost its member of group.
 bool has_only_learner(const ClusterView& view, NodeId node, GroupId group) {
-  const auto& problems = view.get_observation(node).replica_problems;
-  const auto problem = problems.find(group);
-  return problem != problems.end() && problem->second.starts_with(vsr::kLearnerWaitReason);
+  return view.get_problem_code(node, group) == ReplicaProblem::kNeedsPrimary;
 }
 
 // Returns whether group holds consumer offsets, has no primary, and has a member for whose node

@@ -26,7 +26,7 @@ tl::unexpected<Error> make_path_error(std::string_view operation, const std::str
   auto error = make_system_error(operation, path, error_number);
   if (error_number != EACCES && error_number != EPERM && error_number != EROFS) return error;
   return make_error(
-      ErrorCode::kRefused, "{}; {}", error.value().message,
+      ErrorCode::kRefused, ErrorCause::kStoredFile, "{}; {}", error.value().message,
       error_number == EROFS
           ? "mount the file system read-write"
           : fmt::format("correct the owner (chown -R {}) and the permissions", ::geteuid()));
@@ -171,7 +171,7 @@ Result<> LinuxFile::write_at(std::uint64_t position, Bytes bytes) {
     const ssize_t count = TEMP_FAILURE_RETRY(
         ::pwrite(descriptor_.get(), bytes.data(), bytes.size(), static_cast<off_t>(position)));
     if (count < 0 && errno == EINVAL) {
-      return make_error(ErrorCode::kRefused,
+      return make_error(ErrorCode::kRefused, ErrorCause::kStoredFile,
                         "write {}: Invalid argument; the device must accept direct writes of 4 KiB",
                         path_);
     }

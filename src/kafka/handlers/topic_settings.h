@@ -31,14 +31,13 @@ inline protocol::KafkaError to_topic_error(const Error& error) {
     case ErrorCode::kAlreadyExists:
       return protocol::kTopicAlreadyExists;
     case ErrorCode::kNotFound:
-      return error.message.starts_with("topic_id=") ? protocol::kUnknownTopicId
-                                                    : protocol::kUnknownTopicOrPartition;
+      return error.cause == ErrorCause::kTopicId ? protocol::kUnknownTopicId
+                                                 : protocol::kUnknownTopicOrPartition;
     case ErrorCode::kInvalidArgument:
-      // The message starts with the argument that the control group has refused.
-      if (error.message.starts_with("assignments")) return protocol::kInvalidReplicaAssignment;
-      if (error.message.starts_with("partitions=")) return protocol::kInvalidPartitions;
-      return error.message.starts_with("topic name") ? protocol::kInvalidTopic
-                                                     : protocol::kInvalidConfig;
+      if (error.cause == ErrorCause::kAssignments) return protocol::kInvalidReplicaAssignment;
+      if (error.cause == ErrorCause::kPartitionCount) return protocol::kInvalidPartitions;
+      return error.cause == ErrorCause::kTopicName ? protocol::kInvalidTopic
+                                                   : protocol::kInvalidConfig;
     case ErrorCode::kFailedPrecondition:
       return protocol::kInvalidReplicationFactor;
     case ErrorCode::kUnavailable:

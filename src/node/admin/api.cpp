@@ -4,6 +4,8 @@
 
 #include <array>
 
+#include "format/failure_codes.h"
+
 namespace vrlog::node {
 namespace {
 
@@ -31,6 +33,19 @@ constexpr auto kErrorEncodings = std::to_array<ErrorEncoding>({
     {ErrorCode::kRefused, "refused", 409},
     {ErrorCode::kIo, "io", 500},
 });
+
+// In the order of ErrorCause.
+constexpr auto kCauseNames = std::to_array<std::string_view>(
+    {"none", "stored_file", "damaged_records", "no_replica", "topic_id", "topic_name",
+     "partition_count", "assignments", "ended_process"});
+static_assert(kCauseNames.size() == static_cast<std::size_t>(ErrorCause::kEndedProcess) + 1);
+
+ErrorCause decode_cause(const Json& error) {
+  if (!error.contains("cause")) return format::decode_legacy_cause(error.value("message", ""));
+  const auto* const name = std::ranges::find(kCauseNames, error.value("cause", ""));
+  return name == kCauseNames.end() ? ErrorCause::kNone
+                                   : static_cast<ErrorCause>(name - kCauseNames.begin());
+}
 
 // Returns the last encoding if none matches.
 const ErrorEncoding& find_error_encoding(const auto& value, auto member) {
@@ -75,7 +90,9 @@ Result<Json> decode_admin_arguments(std::string_view body) {
 HttpResponse encode_admin_result(const Result<Json>& result) {
   if (result) return {.body = encode_json(*result)};
   const ErrorEncoding& encoding = find_error_encoding(result.error().code, &ErrorEncoding::code);
-  const Json error{{"code", encoding.name}, {"message", result.error().message}};
+  const Json error{{"code", encoding.name},
+                   {"cause", kCauseNames.at(static_cast<std::size_t>(result.error().cause))},
+                   {"message", result.error().message}};
   return {.status = encoding.status, .body = encode_json({{"error", error}})};
 }
 
@@ -87,8 +104,8 @@ Result<Json> decode_admin_result(const HttpResponse& response) {
                       "HTTP status {}: {:?}", response.status, response.body.substr(0, 200));
   }
   const Json& error = body.at("error");
-  return make_error(find_error_encoding(error.value("code", ""), &ErrorEncoding::name).code, "{}",
-                    error.value("message", ""));
+  return make_error(find_error_encoding(error.value("code", ""), &ErrorEncoding::name).code,
+                    decode_cause(error), "{}", error.value("message", ""));
 }
 
 }  // namespace vrlog::node

@@ -128,9 +128,10 @@ bool AssignmentFollower::begin_founding() {
   return false;
 }
 
-void AssignmentFollower::report_problems(std::map<GroupId, std::string> changes) {
+void AssignmentFollower::report_problems(std::map<GroupId, replica::ProblemReport> changes) {
   dependencies_.node.call_agent([changes = std::move(changes)](control::Agent& agent) {
-    for (const auto& [group, reason] : changes) agent.report_replica_problem(group, reason);
+    for (const auto& [group, problem] : changes)
+      agent.report_replica_problem(group, problem.reason, problem.code);
   });
 }
 

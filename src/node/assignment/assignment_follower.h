@@ -66,7 +66,7 @@ class AssignmentFollower final : replica::AssignmentSource {
   bool begin_founding() override;
   void end_unproven_founding() override { founding_proof_.end_unproven_founding(); }
   void record_removal() override { founding_proof_.record_removal(metadata_->version); }
-  void report_problems(std::map<GroupId, std::string> changes) override;
+  void report_problems(std::map<GroupId, replica::ProblemReport> changes) override;
   void prepare_handover(NodeId node) override {
     dependencies_.node.open_request_lanes({node}, [] {});
   }

@@ -6,7 +6,6 @@
 #include "replica/history/replica_archive.h"
 #include "replica/host/hosted_replica.h"
 #include "storage/replica_files.h"
-#include "vsr/wait_reasons.h"
 
 namespace vrlog::replica {
 namespace {
@@ -21,10 +20,11 @@ constexpr int kDiscardTimeoutFactor = 20;
 
 std::string describe_fork(const vsr::Fork& fork) {
   return fmt::format(
-      "{}: its committed history up to op={} differs from that of node {}, and it keeps its data; "
+      "it has stopped at a fork: its committed history up to op={} differs from that of node {}, "
+      "and it keeps its data; "
       "copy records with `vrlog partition salvage --from-node`, then run `vrlog node "
       "resolve-forks`",
-      vsr::kForkProblemPrefix, fork.op, fork.peer);
+      fork.op, fork.peer);
 }
 
 ForkMonitor::ForkMonitor(ReplicaContext& context, HostedReplica& replica)

@@ -1,7 +1,6 @@
 #include "replica/history/history_verifier.h"
 
 #include "replica/history/record_checksum.h"
-#include "replica/transfer/lost_range.h"
 
 namespace vrlog::replica {
 namespace {
@@ -156,7 +155,7 @@ void HistoryVerifier::compare_range(const HistorySource& source, NodeId peer,
   using Digest = Result<vsr::RecordDigest>;
   auto on_remote = [this, &source, range,
                     on_done = std::move(on_done)](const Digest& remote) mutable {
-    if (!remote && !is_damage_error(remote.error()))
+    if (!remote && remote.error().cause != ErrorCause::kDamagedRecords)
       return on_done(tl::make_unexpected(remote.error()));
     const Offset end = remote ? std::min(range.end, remote->range.end) : range.end;
     auto on_local = [remote, on_done = std::move(on_done)](const Digest& local) mutable {

@@ -89,8 +89,8 @@ void HostedReplica::close_replica() {
 
 void HostedReplica::report_fatal_error(const Error& error) {
   lifecycle_ = Lifecycle::kClosed;
-  context_.owner.handle_fatal_error(
-      make_error(error.code, "group {}: {}", group_, error.message).value());
+  context_.owner.handle_replica_error(
+      make_error(error.code, error.cause, "group {}: {}", group_, error.message).value());
 }
 
 void HostedReplica::send_frame(NodeId node, const Buffer& frame) {

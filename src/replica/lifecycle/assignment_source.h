@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "format/failure_codes.h"
 #include "replica/group_type.h"
 #include "replica/lifecycle/lifecycle_policy.h"
 
@@ -9,6 +10,14 @@
 namespace vrlog::replica {
 
 class HostedReplica;
+
+struct ProblemReport {
+  // Empty if there is no problem.
+  std::string reason;
+  ReplicaProblem code = ReplicaProblem::kOther;
+
+  bool operator==(const ProblemReport&) const = default;
+};
 
 // Steers the successive replicas of one group in one ReplicaSet.
 class GroupFollower {
@@ -61,7 +70,7 @@ class AssignmentSource {
   virtual void record_removal() = 0;
 
   // A problem that has ended has an empty reason.
-  virtual void report_problems(std::map<GroupId, std::string> changes) = 0;
+  virtual void report_problems(std::map<GroupId, ProblemReport> changes) = 0;
   // node is about to become the primary of a group that this node leads.
   virtual void prepare_handover(NodeId node) = 0;
   virtual void stop_node(const Error& error) = 0;

@@ -118,7 +118,7 @@ void ReplicaSet::open_and_start_replica(
     vsr::BootState boot, const std::optional<storage::RecoveredCheckpoint>& checkpoint) {
   const GroupId group = boot.durable.group;
   if (const Result<> opened = open_replica(std::move(boot), checkpoint); !opened)
-    return handle_fatal_error(opened.error());
+    return handle_replica_error(opened.error());
   start_replica(slots_.at(group));
   reconcile_replica(group);
 }
@@ -135,7 +135,7 @@ void ReplicaSet::reopen_replica(vsr::BootState boot,
 void ReplicaSet::start_recovered_replica(storage::RecoveredReplica recovered) {
   const GroupId group = recovered.group;
   if (const Result<> opened = open_replicas({std::move(recovered)}); !opened)
-    return handle_fatal_error(opened.error());
+    return handle_replica_error(opened.error());
   start_replica(slots_.at(group));
   reconcile_replica(group);
   handle_checkpoint_needed(group);
@@ -212,7 +212,7 @@ void ReplicaSet::abandon_replicas(Task on_closed) {
     close_replica(group, [] {});
     if (slot.replica) slot.follower->report_group(*slot.replica);
   }
-  for (auto& [group, reason] : reported_problems_) reason.clear();
+  for (auto& [group, problem] : reported_problems_) problem = {};
   source_.report_problems(std::exchange(reported_problems_, {}));
   on_replicas_closed_ = std::move(on_closed);
   finish_closing();

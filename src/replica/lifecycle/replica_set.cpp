@@ -74,10 +74,14 @@ void ReplicaSet::handle_backlog_cleared(GroupId group) {
 }
 
 void ReplicaSet::handle_fatal_error(const Error& error) {
-  // A read-only file system is kRefused, and the errors of a disk name their path.
-  const bool is_disk_error = error.code == ErrorCode::kIo || error.code == ErrorCode::kNotFound ||
-                             (error.code != ErrorCode::kUnsupportedVersion &&
-                              error.message.find(volume_.get_path()) != std::string::npos);
+  handle_replica_error({error.code, error.message, ErrorCause::kStoredFile});
+}
+
+void ReplicaSet::handle_replica_error(const Error& error) {
+  const bool is_disk_error =
+      error.code == ErrorCode::kIo || error.code == ErrorCode::kNotFound ||
+      error.code == ErrorCode::kNoSpace ||
+      (error.code != ErrorCode::kUnsupportedVersion && error.cause == ErrorCause::kStoredFile);
   if (is_disk_error) return volume_.report_failure(error);
   source_.stop_node(error);
 }
@@ -179,7 +183,7 @@ std::optional<std::pair<GroupId, std::string>> ReplicaSet::find_problem(
   std::string problem;
   const auto has_problem = [&](const auto& entry) {
     problem_group_ = entry.first;
-    problem = entry.second.describe_problem();
+    problem = entry.second.describe_problem().reason;
     return !problem.empty() && is_relevant(entry.first);
   };
   const auto previous = slots_.find(problem_group_);
@@ -192,25 +196,25 @@ std::optional<std::pair<GroupId, std::string>> ReplicaSet::find_problem(
 
 void ReplicaSet::report_problems() {
   absl::btree_set<GroupId> groups = std::exchange(nonvoting_groups_, {});
-  for (const auto& [group, reason] : reported_problems_) groups.insert(group);
+  for (const auto& [group, problem] : reported_problems_) groups.insert(group);
   if (running_.size() != slots_.size()) {
     for (const auto& [group, slot] : slots_) {
       if (slot.state != SlotState::kRunning) groups.insert(group);
     }
   }
-  std::map<GroupId, std::string> changes;
+  std::map<GroupId, ProblemReport> changes;
   for (const GroupId group : groups) {
     const auto slot = slots_.find(group);
     if (slot == slots_.end()) continue;
     if (slot->second.state == SlotState::kRunning) update_repair_willingness(slot->second);
-    std::string problem = slot->second.describe_problem();
+    ProblemReport problem = slot->second.describe_problem();
     // Unlike the problems of find_problem, this one does not keep the replica from voting.
-    if (problem.empty() && slot->second.needs_repair) problem = kRepairProblem;
-    if (!problem.empty()) changes.emplace_hint(changes.end(), group, std::move(problem));
+    if (problem.reason.empty() && slot->second.needs_repair) problem.reason = kRepairProblem;
+    if (!problem.reason.empty()) changes.emplace_hint(changes.end(), group, std::move(problem));
   }
   if (changes == reported_problems_) return;
   // A problem that has ended is reported with an empty reason.
-  for (const auto& [group, reason] : std::exchange(reported_problems_, changes)) {
+  for (const auto& [group, problem] : std::exchange(reported_problems_, changes)) {
     changes.try_emplace(group);
   }
   source_.report_problems(std::move(changes));

@@ -197,6 +197,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   }
   bool is_peer_rejoining(NodeId node) const override;
   void set_needs_repair(GroupId group, bool needs_repair) override;
+  void handle_replica_error(const Error& error) override;
   bool has_node_failed(NodeId node) override { return monitor_.has_node_failed(node); }
 
   GroupSweep& get_peer_sweep(NodeId node);
@@ -283,7 +284,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
        .finish_batch = [this] { dependencies_.send_heartbeats(std::exchange(heartbeats_, {})); }}};
   EntryCacheBudget cache_budget_{context_.options.entry_cache_size};
   std::deque<std::pair<storage::WalSequence, GroupId>> wal_sequences_;
-  std::map<GroupId, std::string> reported_problems_;
+  std::map<GroupId, ProblemReport> reported_problems_;
   std::unique_ptr<io::Timer> problem_timer_ = context_.loop.create_timer([this] {
     if (!is_closing_) report_problems();
   });

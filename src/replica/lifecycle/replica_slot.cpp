@@ -1,7 +1,5 @@
 #include "replica/lifecycle/replica_slot.h"
 
-#include "vsr/wait_reasons.h"
-
 namespace vrlog::replica {
 
 SlotFacts ReplicaSlot::get_facts(NodeId node_id) const {
@@ -49,27 +47,28 @@ bool ReplicaSlot::needs_loss_confirmation() const {
          unusable_segments->needs_loss_confirmation();
 }
 
-std::string ReplicaSlot::describe_problem() const {
+ProblemReport ReplicaSlot::describe_problem() const {
   if (state == SlotState::kUnusable && is_moved)
-    return "its move between disks was interrupted, and it waits for the other disk or a primary";
-  if (needs_loss_confirmation()) {
-    return fmt::format(
-        "{}; if it is newer than a restored backup, `vrlog node confirm-restore` on this node "
-        "makes it an archive",
-        vsr::kUnusableWaitReason);
+    return {"its move between disks was interrupted, and it waits for the other disk or a primary"};
+  if (state == SlotState::kUnusable) {
+    std::string reason = "its durable record or checkpoint is lost, and it waits for a primary";
+    if (needs_loss_confirmation()) {
+      reason +=
+          "; if it is newer than a restored backup, `vrlog node confirm-restore` on this node "
+          "makes it an archive";
+    } else if (unusable_segments && unusable_segments->needs_salvage()) {
+      reason +=
+          "; it has records that no running member has, which `vrlog partition salvage` copies";
+    }
+    return {std::move(reason), ReplicaProblem::kUnusable};
   }
-  if (unusable_segments && unusable_segments->needs_salvage()) {
-    return fmt::format(
-        "{}; it has records that no running member has, which `vrlog partition salvage` copies",
-        vsr::kUnusableWaitReason);
-  }
-  if (state == SlotState::kUnusable) return vsr::kUnusableWaitReason;
-  if (state != SlotState::kRunning) return "its files are being created or removed";
+  if (state != SlotState::kRunning) return {"its files are being created or removed"};
   const vsr::Replica& protocol = replica->get_protocol();
-  if (const std::optional<vsr::Fork>& fork = protocol.get_fork()) return describe_fork(*fork);
+  if (const std::optional<vsr::Fork>& fork = protocol.get_fork())
+    return {describe_fork(*fork), ReplicaProblem::kForked};
   if (replica->is_voting()) return {};
   const vsr::ReplicaStatus status = protocol.get_status();
-  return status.wait_reason.empty() ? "it is a learner" : status.wait_reason;
+  return {status.wait_reason.empty() ? "it is a learner" : status.wait_reason, status.problem};
 }
 
 }  // namespace vrlog::replica

@@ -29,8 +29,8 @@ struct ReplicaSlot {
   void update_lost_epoch(const format::Membership& assigned);
 
   bool needs_loss_confirmation() const;
-  // Returns why the copy does not vote in a started view, or an empty string.
-  std::string describe_problem() const;
+  // Returns why the copy does not vote in a started view.
+  ProblemReport describe_problem() const;
 
   SlotState state = SlotState::kChanging;
   std::unique_ptr<HostedReplica> replica;

@@ -252,7 +252,7 @@ void UnusableSegments::serve_call(const CallArguments& arguments, CallCallback o
           return reader->read_records(disk, start);
         },
         [on_done = std::move(on_done)](Result<SalvageRecords::Reply> reply) mutable {
-          if (!reply) return on_done(CallFailure{reply.error().message});
+          if (!reply) return on_done(make_call_failure(reply.error()));
           on_done(*std::move(reply));
         });
   }
@@ -261,12 +261,12 @@ void UnusableSegments::serve_call(const CallArguments& arguments, CallCallback o
       exchange != nullptr && is_donor_)
     return on_done(ExchangeLineages::Reply{exchange->lineage});
   const auto* read = std::get_if<ReadRecords>(&arguments);
-  if (read == nullptr || !is_donor_) return on_done(CallFailure{std::string(kNoReplicaMessage)});
+  if (read == nullptr || !is_donor_) return on_done(make_no_replica_failure());
   const vsr::OffsetRange stored{segments_->get_range().start, segments_->get_range().end};
   segments_->read_batches(
       read->start, std::min<std::size_t>(read->max_size, kChunkSize),
       [stored, on_done = std::move(on_done)](const Result<Buffer>& batches) mutable {
-        if (!batches) return on_done(CallFailure{batches.error().message});
+        if (!batches) return on_done(make_call_failure(batches.error()));
         const storage::OffsetInterval range = storage::check_batch_sequence(*batches).value();
         on_done(ReadRecords::Reply{{.range = {range.start, range.end}, .bytes = *batches}, stored});
       });

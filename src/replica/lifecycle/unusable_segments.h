@@ -49,7 +49,7 @@ class UnusableSegments final : storage::SegmentListener {
  private:
   // storage::SegmentListener. Nothing is appended.
   void handle_segment_error(const Error& error) override {
-    context_.owner.handle_fatal_error(error);
+    context_.owner.handle_replica_error({error.code, error.message, ErrorCause::kStoredFile});
   }
   void handle_backlog_change() override {}
   Offset get_applied_end() const override { return {}; }

@@ -2,6 +2,7 @@
 
 #include <variant>
 
+#include "format/failure_codes.h"
 #include "format/features.h"
 #include "net/identity.h"
 #include "replica/history/log_lineage.h"
@@ -234,9 +235,19 @@ struct ReadDamagedRecords : ReadRecords {
 
 struct CallFailure {
   std::string message;
+  ErrorCause code = ErrorCause::kNone;
 
-  static void visit_fields(auto& self, auto& field) { field("message", self.message); }
+  static void visit_fields(auto& self, auto& field) {
+    field("message", self.message);
+    field("code", self.code, Feature::kFailureCodes);
+  }
 };
+
+inline CallFailure make_call_failure(const Error& error) { return {error.message, error.cause}; }
+
+inline CallFailure make_no_replica_failure() {
+  return {"it runs no replica of the group", ErrorCause::kNoReplica};
+}
 
 using CallArguments =
     std::variant<ReadRecords, ReadSnapshot, DescribeReplica, ChecksumRecords, SalvageRecords,
@@ -276,6 +287,19 @@ struct ReplicaCallReply {
 
   std::uint64_t id = 0;
   CallResult result;
+
+  // The first precedes the encoding at version, and the second follows the decoding.
+  void clear_newer_fields(FormatVersion version) {
+    if (CallFailure* failure = find_legacy_failure(version)) failure->code = ErrorCause::kNone;
+  }
+  void derive_newer_fields(FormatVersion version) {
+    if (CallFailure* failure = find_legacy_failure(version))
+      failure->code = format::decode_legacy_cause(failure->message);
+  }
+  CallFailure* find_legacy_failure(FormatVersion version) {
+    return has_feature(version, Feature::kFailureCodes) ? nullptr
+                                                        : std::get_if<CallFailure>(&result);
+  }
 
   static void visit_fields(auto& self, auto& field) {
     field("id", self.id);

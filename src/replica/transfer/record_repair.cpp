@@ -4,7 +4,6 @@
 
 #include "base/log.h"
 #include "base/probe.h"
-#include "replica/transfer/lost_range.h"
 
 namespace vrlog::replica {
 namespace {
@@ -100,7 +99,7 @@ void RecordRepair::read_chunk() {
       .max_size = static_cast<std::uint32_t>(context_.options.transfer_chunk_size)};
   auto on_reply = [this, donor, start = damage->start](Result<ReadRecords::Reply> reply) {
     if (!reply) {
-      if (is_damage_error(reply.error())) {
+      if (reply.error().cause == ErrorCause::kDamagedRecords) {
         damaged_donors_.insert(donor);
         exhausted_donors_.insert(donor);
       }

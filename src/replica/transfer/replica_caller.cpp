@@ -9,15 +9,16 @@ constexpr Duration kCallTimeout = 10s;
 
 tl::unexpected<Error> ReplicaCaller::make_call_error(NodeId node, const CallResult& result) {
   const auto* failure = std::get_if<CallFailure>(&result);
-  return make_error(ErrorCode::kUnavailable, "node {}: {}", node,
-                    failure != nullptr ? failure->message : "the reply has another call's type");
+  if (failure == nullptr)
+    return make_error(ErrorCode::kUnavailable, "node {}: the reply has another call's type", node);
+  return make_error(ErrorCode::kUnavailable, failure->code, "node {}: {}", node, failure->message);
 }
 
 void ReplicaCaller::check_absence(NodeId node, GroupId group, Function<void(bool)> on_done) {
   start_call(node, group, DescribeReplica{},
              [on_done = std::move(on_done)](const Result<CallResult>& result) mutable {
                const auto* failure = result ? std::get_if<CallFailure>(&*result) : nullptr;
-               on_done(failure != nullptr && failure->message == kNoReplicaMessage);
+               on_done(failure != nullptr && failure->code == ErrorCause::kNoReplica);
              });
 }
 

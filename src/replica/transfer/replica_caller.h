@@ -9,9 +9,6 @@
 
 namespace vrlog::replica {
 
-// The CallFailure of a node without the replica, in every release.
-inline constexpr std::string_view kNoReplicaMessage = "it runs no replica of the group";
-
 // Calls one named replica of a group, which need not be the primary.
 class ReplicaCaller {
  public:

@@ -10,7 +10,7 @@ constexpr std::size_t kMaxChunkSize = 4 << 20;
 
 template <typename Reply>
 CallResult to_call_result(Result<Reply> reply) {
-  if (!reply) return CallFailure{reply.error().message};
+  if (!reply) return make_call_failure(reply.error());
   return *std::move(reply);
 }
 
@@ -37,7 +37,7 @@ void answer_call(HostedReplica& replica, const ReadDamagedRecords& call, CallCal
       call.start, std::min<std::size_t>(call.max_size, kMaxChunkSize),
       [stored = get_exported_range(replica),
        on_done = std::move(on_done)](Result<vsr::RecordChunk> chunk) mutable {
-        if (!chunk) return on_done(CallFailure{chunk.error().message});
+        if (!chunk) return on_done(make_call_failure(chunk.error()));
         on_done(ReadDamagedRecords::Reply{{*std::move(chunk), stored}});
       });
 }
@@ -56,7 +56,7 @@ void answer_call(HostedReplica& replica, const ReadRecords& call, CallCallback o
         if (chunk) {
           on_done(ReadRecords::Reply{*std::move(chunk), stored});
         } else {
-          on_done(CallFailure{chunk.error().message});
+          on_done(make_call_failure(chunk.error()));
         }
       });
 }

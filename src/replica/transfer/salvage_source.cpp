@@ -21,7 +21,7 @@ void read_damaged_range(HostedReplica& replica, vsr::OffsetRange range, SalvageR
         return Result<>();
       },
       [batches, range, reply = std::move(reply), on_done = std::move(on_done)]() mutable {
-        if (!*batches) return on_done(CallFailure{batches->error().message});
+        if (!*batches) return on_done(make_call_failure(batches->error()));
         add_stored_batches(**batches, range, reply);
         on_done(std::move(reply));
       });
@@ -33,7 +33,7 @@ void read_unconfirmed_tail(HostedReplica& replica, Offset start, SalvageRecords:
                            CallCallback on_done) {
   auto on_read = [&replica, start, reply = std::move(reply),
                   on_done = std::move(on_done)](const Result<Buffer>& batches) mutable {
-    if (!batches) return on_done(CallFailure{batches.error().message});
+    if (!batches) return on_done(make_call_failure(batches.error()));
     reply.batches = *batches;
     if (batches->empty())
       add_entry_batches(replica.get_type(), replica.get_protocol().list_unapplied_entries(), start,
@@ -87,7 +87,7 @@ void salvage_records(HostedReplica& replica, Offset start, CallCallback on_done)
       return on_done(std::move(reply));
     }
     const std::optional<vsr::OffsetRange> damage = records.find_damaged_range(start);
-    if (!damage || damage->start != start) return on_done(CallFailure{chunk.error().message});
+    if (!damage || damage->start != start) return on_done(make_call_failure(chunk.error()));
     read_damaged_range(replica, *damage, std::move(reply), std::move(on_done));
   };
   records.read_chunk(start, kChunkSize, std::move(on_chunk));

@@ -150,7 +150,7 @@ Result<> SegmentLog::prepare_append(Offset start) {
   discard_batches_from(start);
   recovery_.handle_append();
   if (start == table_.get_end()) return {};
-  return make_error(ErrorCode::kInvalidArgument,
+  return make_error(ErrorCode::kInvalidArgument, ErrorCause::kStoredFile,
                     "batch at offset={} does not follow end_offset={} of the segments in {}", start,
                     table_.get_end(), table_.get_directory());
 }

@@ -293,8 +293,8 @@ Result<SegmentReader::FileBatches> SegmentReader::finish_read(Location location,
   if (verified.is_damaged)
     record_damage(verified.end.offset, std::max(offset, verified.end.offset));
   if (verified.batches.empty()) {
-    return make_error(ErrorCode::kCorruption, "offset={} of group={} is damaged", offset,
-                      table_.get_group());
+    return make_error(ErrorCode::kCorruption, ErrorCause::kDamagedRecords,
+                      "offset={} of group={} is damaged", offset, table_.get_group());
   }
   if (const std::uint64_t size = verified.end.position - location.cursor.position; size > 0) {
     stored_ratio_ =

@@ -89,6 +89,13 @@ std::string SimulatedGroup::describe_replicas() const {
 
 void SimulatedGroup::run_for(Duration duration) {
   run_until([] { return false; }, duration);
+  // Below Feature::kFailureCodes, only the text carries the code. The host rewords a fork.
+  for (const SimulatedNode& node : nodes) {
+    if (node.get_replica() == nullptr || node.get_replica()->get_fork()) continue;
+    const ReplicaStatus status = node.get_replica()->get_status();
+    CHECK(status.problem == format::decode_legacy_problem(status.wait_reason), "wait_reason={:?}",
+          status.wait_reason);
+  }
 }
 
 std::optional<format::EntryId> SimulatedGroup::propose_command(NodeId node,
