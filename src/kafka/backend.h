@@ -196,6 +196,9 @@ class Backend {
 
   // Runs on_done once describe_partition reflects the exit of any peer that preceded this call.
   virtual void check_peers(Task on_done) { on_done(); }
+  // Whether describe_partition names a substitute for a leader that has just exited, and will
+  // probably name the next primary in a moment.
+  virtual bool is_failover_in_progress() { return false; }
   // Returns whether any peer has refused a connection after time.
   virtual bool was_peer_down_since(MonotonicTime /*time*/) const { return false; }
   // Returns whether this node avoids node for its silence, or has just done so. Other nodes may
@@ -235,7 +238,7 @@ class Backend {
   virtual void change_user(const UserChange& change, Function<bool()> is_client_connected,
                            Function<void(Result<>)> on_done) = 0;
   virtual std::optional<Account> find_account(std::string_view user_name) const = 0;
-  // Whether kWildcardUser or kAnonymousUser can exist. Called for each append without SASL.
+  // Whether any grant can concern kAnonymousUser. Called for each append without SASL.
   virtual bool can_have_anonymous_grants() const { return true; }
   // A secret that all nodes share and no client can learn. It derives the salts of unknown users.
   virtual std::string get_decoy_key() const = 0;

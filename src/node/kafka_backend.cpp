@@ -23,6 +23,8 @@ constexpr Duration kMetadataCacheLifetime = 200ms;
 constexpr Duration kMetadataLoadTimeout = 1s;
 // Long enough for a view change and for the report of its result.
 constexpr Duration kResetLifetime = 2s;
+// How long Metadata may wait for the successor of a leader that has exited.
+constexpr Duration kMaxFailoverWait = 250ms;
 // librdkafka's default reconnect.backoff.max.ms.
 constexpr Duration kMaxClientReconnectBackoff = 10s;
 
@@ -338,6 +340,27 @@ NodeId KafkaBackend::choose_substitute_leader(const kafka::PartitionInfo& info) 
   return available != successors.rend() ? *available : successors.front();
 }
 
+bool KafkaBackend::is_failover_in_progress() {
+  const MonotonicTime now = loop_.get_monotonic_time();
+  if (std::exchange(failover_generation_, view_.generation) != view_.generation) {
+    std::set<NodeId> nodes = view_.down_nodes;
+    for (const auto& [node, time] : view_.reset_times) nodes.insert(node);
+    std::erase_if(nodes, [this](NodeId node) { return !is_unavailable(node); });
+    std::erase_if(failover_deadlines_,
+                  [&](const auto& entry) { return !nodes.contains(entry.first); });
+    for (const NodeId node : nodes) {
+      MonotonicTime& end_time =
+          failover_deadlines_.try_emplace(node, now + kMaxFailoverWait).first->second;
+      const auto is_led = [node](const auto& entry) {
+        return entry.second.leader == node && entry.first.topic >= kFirstUserTopic;
+      };
+      if (now < end_time && std::ranges::none_of(view_.leaders, is_led)) end_time = now;
+    }
+  }
+  return std::ranges::any_of(failover_deadlines_,
+                             [now](const auto& entry) { return now < entry.second; });
+}
+
 bool KafkaBackend::is_offline(NodeId node) const {
   if (node == options_.node_id) return false;
   if (view_.down_nodes.contains(node)) return true;
@@ -469,7 +492,8 @@ std::optional<kafka::Account> KafkaBackend::find_account(std::string_view user_n
 bool KafkaBackend::can_have_anonymous_grants() const {
   const control::ClusterMetadata& metadata = get_latest_metadata();
   return !metadata.users.empty() && (metadata.find_user(kWildcardUser) != nullptr ||
-                                     metadata.find_user(kAnonymousUser) != nullptr);
+                                     metadata.find_user(kAnonymousUser) != nullptr ||
+                                     control::is_anonymous_restricted(metadata));
 }
 
 std::vector<std::string> KafkaBackend::list_user_names() const {

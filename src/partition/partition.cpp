@@ -52,7 +52,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
       const DeleteRecordsCommand last_deletion = log_.delayed_deletions.back().deletion;
       TRY(apply_command(last_deletion));
     }
-    context_.state.select_layout(next_version);
+    context_.state.select_format(next_version);
     if (entry.kind == format::EntryKind::kViewStart) context_.state.start_epoch();
     if (entry.kind == format::EntryKind::kCommand) {
       const Command command = TRY(format::decode_value<Command>(entry.body, entry.version));
@@ -61,7 +61,6 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     if (vsr::get_next_format_version(entry) < ExpiredProducers::kFirstVersion) {
       log_.expired_producers = {};
     }
-    if (next_version < vsr::Origin::kFirstVersion) log_.origins = {};
     if (entry.end_offset == log_.end_offset) return {};
     return make_error(ErrorCode::kCorruption,
                       "op={} of group={} declares end_offset={}, but its records end at offset={}",
@@ -128,6 +127,9 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     context_.log_time_origin = context_.clock.get_monotonic_time() - (log_.log_time.value * 1ms);
     append_handler_.start_leading();
   }
+
+  void prepare_handover() override { append_handler_.prepare_handover(); }
+  void handle_full_replication() override { context_.salvageable_end = log_.end_offset; }
 
   void stop_leading() override {
     append_handler_.stop_leading();
