@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/disk_report.h"
 #include "control/records.h"
 #include "format/failure_codes.h"
 #include "format/features.h"
@@ -82,6 +83,8 @@ struct NodeReport {
   std::uint32_t records_per_second = 0;
   std::uint32_t append_p99_us = 0;
   std::vector<VolumeReport> volumes;
+  // Empty below Feature::kDiskReports, and until the node has measured its disks.
+  std::vector<DiskReport> disks;
 
   bool operator==(const NodeReport&) const = default;
 
@@ -94,6 +97,7 @@ struct NodeReport {
     field("records_per_second", self.records_per_second);
     field("append_p99_us", self.append_p99_us);
     field("volumes", self.volumes, Feature::kVolumePositions);
+    field("disks", self.disks, Feature::kDiskReports);
   }
 };
 

@@ -25,12 +25,6 @@ def get_refusal(source, target, *arguments):
     return run_mirror(source, target, *arguments, expected_status=1).stderr
 
 
-def promote_topic(cluster, topic=TOPIC):
-    """Waits until a following mirror has found the source idle."""
-    wait_until(lambda: cluster.run_admin("topic", "promote", topic,
-                                         expected_status=None).returncode == 0, "the promotion")
-
-
 def write_properties(directory, *lines):
     """Returns the options that pass lines to a mirror."""
     (path := directory / "source.properties").write_text("\n".join(lines))
