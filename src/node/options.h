@@ -15,8 +15,6 @@
 
 namespace vrlog::node {
 
-using namespace replica;  // NOLINT: until the callers qualify these names
-
 struct NodeOptions : replica::HostOptions {
   std::string rack;
   // Must exist. An empty directory is formatted.

@@ -51,7 +51,7 @@ Shard::Shard(const NodeOptions& options, const net::PeerIdentity& identity,
       server_(kafka::create_server(options.kafka, loop, router_, backend_)) {}
 
 Result<> Shard::open_storage(const std::vector<ShardVolume>& volumes) {
-  const auto send_heartbeats = [this](ReplicaSet::HeartbeatsByNode heartbeats) {
+  const auto send_heartbeats = [this](replica::ReplicaSet::HeartbeatsByNode heartbeats) {
     storage_->heartbeats.send_heartbeats(std::move(heartbeats), position_.count);
   };
   const AssignmentFollower::Dependencies dependencies{.options = options_,
@@ -70,7 +70,7 @@ Result<> Shard::open_storage(const std::vector<ShardVolume>& volumes) {
   storage_->tick_timer = loop_.create_timer([this] { handle_tick(); });
   storage_->tick_timer->start_timer(Duration::zero());
   max_command_size_ = SIZE_MAX;
-  storage_->replicas.for_each_set([this](ReplicaSet& set) {
+  storage_->replicas.for_each_set([this](replica::ReplicaSet& set) {
     max_command_size_ = std::min(max_command_size_, set.get_context().max_command_size);
   });
   return storage_->replicas.open_replicas(volumes);
@@ -97,7 +97,7 @@ void Shard::release_storage(Task on_released) {
 void Shard::handle_tick() {
   const MonotonicTime now = loop_.get_monotonic_time();
   storage_->tick_timer->start_timer(options_.tick_interval);
-  ReplicaSet::HeartbeatsByNode heartbeats = storage_->replicas.handle_tick(now);
+  replica::ReplicaSet::HeartbeatsByNode heartbeats = storage_->replicas.handle_tick(now);
   storage_->heartbeats.send_heartbeats(std::move(heartbeats), position_.count);
   if (health_monitor_ != nullptr) health_monitor_->handle_tick(peers_);
   storage_->wait_logger.handle_tick(options_.node_id, storage_->replicas, now);
@@ -134,7 +134,8 @@ void Shard::apply_metadata(std::shared_ptr<const control::ClusterMetadata> metad
   }
   if (!storage_ || is_released_) return;
   const std::size_t regular_size = std::min(max_command_size, format::kMaxRegularCommandSize);
-  storage_->replicas.for_each_set([=](ReplicaSet& set) { set.set_max_command_size(regular_size); });
+  storage_->replicas.for_each_set(
+      [=](replica::ReplicaSet& set) { set.set_max_command_size(regular_size); });
   storage_->replicas.apply_metadata(view_.metadata);
   if (has_learned_revert) storage_->replicas.update_format_policies();
 }
@@ -175,7 +176,7 @@ void Shard::set_format_level(FormatVersion level) {
   peers_.older_peers.clear();
   if (!storage_) return;
   storage_->replicas.for_each_set(
-      [=](ReplicaSet& set) { set.get_context().store.set_format_level(level); });
+      [=](replica::ReplicaSet& set) { set.get_context().store.set_format_level(level); });
 }
 
 void Shard::apply_missed_revert(control::MissedRevert revert) {
@@ -210,7 +211,7 @@ void Shard::post_to_all_loops(const Action& action) {
   node_.get_shard(0).post_task([action](Shard& shard) { shard.node_.post_to_all_loops(action); });
 }
 
-HostedReplica* Shard::find_replica(GroupId group) const {
+replica::HostedReplica* Shard::find_replica(GroupId group) const {
   return storage_ && !is_released_ ? storage_->replicas.find_replica(group) : nullptr;
 }
 
@@ -281,26 +282,26 @@ void Shard::record_reset(const net::Disconnection& disconnection) {
   ++view_.generation;
 }
 
-void Shard::execute_request(RoutedRequest& request, ReplyAddress reply_address) {
-  if (HostedReplica* replica = find_replica(request.group)) {
+void Shard::execute_request(replica::RoutedRequest& request, replica::ReplyAddress reply_address) {
+  if (replica::HostedReplica* replica = find_replica(request.group)) {
     replica->handle_request(request, std::move(reply_address), pacer_);
   } else {
     reply_address.send_location({});
   }
 }
 
-void Shard::call_local_replica(GroupId group, const CallArguments& arguments,
-                               CallCallback on_done) {
+void Shard::call_local_replica(GroupId group, const replica::CallArguments& arguments,
+                               replica::CallCallback on_done) {
   run_on_home_shard(
       group, [=, reply = bind_to_loop(loop_, std::move(on_done))](Shard& home) mutable {
-        if (HostedReplica* replica = home.find_replica(group)) {
+        if (replica::HostedReplica* replica = home.find_replica(group)) {
           serve_call(*replica, arguments, std::move(reply));
-        } else if (UnusableSegments* segments =
+        } else if (replica::UnusableSegments* segments =
                        home.storage_ ? home.storage_->replicas.find_unusable_segments(group)
                                      : nullptr) {
           segments->serve_call(arguments, std::move(reply));
         } else {
-          reply(CallResult(replica::make_no_replica_failure()));
+          reply(replica::CallResult(replica::make_no_replica_failure()));
         }
       });
 }
@@ -345,7 +346,7 @@ void Shard::handle_connected(const net::PeerIdentity& peer, net::Lane lane) {
     if (shard.view_.reset_times.erase(node) > 0) ++shard.view_.generation;
   });
   storage_->replicas.for_each_set(
-      [&](ReplicaSet& set) { set.handle_peer_connected(peer.node_id); });
+      [&](replica::ReplicaSet& set) { set.handle_peer_connected(peer.node_id); });
 }
 
 void Shard::handle_disconnected(const net::Disconnection& disconnection) {
@@ -363,7 +364,7 @@ void Shard::handle_disconnected(const net::Disconnection& disconnection) {
   } else if (disconnection.was_reset && storage_) {
     post_to_all_loops([disconnection](Shard& shard) { shard.record_reset(disconnection); });
     storage_->replicas.for_each_set(
-        [&](ReplicaSet& set) { set.handle_peer_reset(disconnection.node); });
+        [&](replica::ReplicaSet& set) { set.handle_peer_reset(disconnection.node); });
   }
 }
 
@@ -380,7 +381,8 @@ Result<> Shard::handle_frame(const net::FrameSource& source, const format::Frame
   if (family == format::FrameFamily::kControl && position_.index == 0) {
     return node_.get_agent().handle_frame(source, frame);
   }
-  if ((family == format::FrameFamily::kVsr || frame.envelope.type == HeartbeatBundle::kFrameType) &&
+  if ((family == format::FrameFamily::kVsr ||
+       frame.envelope.type == replica::HeartbeatBundle::kFrameType) &&
       !peer_filter_.is_admitted(source.peer, *view_.metadata)) {
     if (!peer_filter_.is_disk_replaced(source.peer, *view_.metadata)) {
       if (peer_filter_.hold_frame(source, frame)) node_.record_peer_generation(source.peer);
@@ -397,8 +399,10 @@ Result<> Shard::handle_frame(const net::FrameSource& source, const format::Frame
     });
     return {};
   }
-  using Message = std::variant<ForwardedRequests, ForwardedReplies, ReplicaCall, ReplicaCallReply,
-                               HeartbeatBundle, HealthReport, RollbackNotice, SilenceNotice>;
+  using Message =
+      std::variant<replica::ForwardedRequests, replica::ForwardedReplies, replica::ReplicaCall,
+                   replica::ReplicaCallReply, replica::HeartbeatBundle, HealthReport,
+                   replica::RollbackNotice, SilenceNotice>;
   return format::dispatch_frame<Message>(frame, [&]<typename Value>(Value message) {
     if constexpr (std::is_same_v<Value, replica::ReplicaCallReply>)
       message.derive_newer_fields(frame.envelope.version);
@@ -427,7 +431,7 @@ void Shard::record_peer_activity(NodeId node) {
 }
 
 void Shard::handle_protocol_frame(NodeId sender, GroupId group, const format::Frame& frame) {
-  HostedReplica* replica = find_replica(group);
+  replica::HostedReplica* replica = find_replica(group);
   if (replica == nullptr) return;
   storage_->replicas.record_message(sender);
   replica->send_event([&](vsr::Replica& protocol, MonotonicTime now) {
@@ -438,28 +442,29 @@ void Shard::handle_protocol_frame(NodeId sender, GroupId group, const format::Fr
   });
 }
 
-void Shard::handle_message(const net::FrameSource& source, ForwardedRequests message) {
+void Shard::handle_message(const net::FrameSource& source, replica::ForwardedRequests message) {
   exchange_.handle_forwarded_requests(source.connection, std::move(message));
 }
 
-void Shard::handle_message(const net::FrameSource& source, ForwardedReplies message) {
+void Shard::handle_message(const net::FrameSource& source, replica::ForwardedReplies message) {
   silence_detector_.record_frame(source.peer.node_id, true);
   exchange_.handle_forwarded_replies(source.peer.node_id, std::move(message));
 }
 
-void Shard::handle_message(const net::FrameSource& source, const ReplicaCall& message) {
-  call_local_replica(message.group, message.arguments,
-                     [this, connection = source.connection, id = message.id](CallResult result) {
-                       send_call_reply(connection, {id, std::move(result)});
-                     });
+void Shard::handle_message(const net::FrameSource& source, const replica::ReplicaCall& message) {
+  call_local_replica(
+      message.group, message.arguments,
+      [this, connection = source.connection, id = message.id](replica::CallResult result) {
+        send_call_reply(connection, {id, std::move(result)});
+      });
 }
 
 // Copying and checksumming a chunk of records would delay the shard's appends by about 0.5 ms.
-void Shard::send_call_reply(net::ConnectionId connection, ReplicaCallReply reply) {
-  const FormatVersion version = get_call_version(reply.result, peers_.format_level);
+void Shard::send_call_reply(net::ConnectionId connection, replica::ReplicaCallReply reply) {
+  const FormatVersion version = replica::get_call_version(reply.result, peers_.format_level);
   reply.clear_newer_fields(version);
-  if (!std::holds_alternative<ReadRecords::Reply>(reply.result) &&
-      !std::holds_alternative<ReadSnapshotPart::Reply>(reply.result)) {
+  if (!std::holds_alternative<replica::ReadRecords::Reply>(reply.result) &&
+      !std::holds_alternative<replica::ReadSnapshotPart::Reply>(reply.result)) {
     return network_->send_reply(connection, format::encode_frame(reply, version));
   }
   encoding_queue_->submit_job(
@@ -469,11 +474,12 @@ void Shard::send_call_reply(net::ConnectionId connection, ReplicaCallReply reply
       [this, connection](Buffer frame) { network_->send_reply(connection, std::move(frame)); });
 }
 
-void Shard::handle_message(const net::FrameSource& /*source*/, ReplicaCallReply message) {
+void Shard::handle_message(const net::FrameSource& /*source*/, replica::ReplicaCallReply message) {
   caller_.handle_reply(std::move(message));
 }
 
-void Shard::handle_message(const net::FrameSource& source, const HeartbeatBundle& message) {
+void Shard::handle_message(const net::FrameSource& source,
+                           const replica::HeartbeatBundle& message) {
   const bool is_replaced = peer_filter_.is_disk_replaced(source.peer, *view_.metadata);
   if (!storage_ || !storage_->heartbeats.check_wal_position(source.peer, message, is_replaced))
     return;
@@ -504,7 +510,7 @@ void Shard::handle_message(const net::FrameSource& source, HealthReport message)
   if (health_monitor_ != nullptr) health_monitor_->handle_report(source, std::move(message));
 }
 
-void Shard::handle_message(const net::FrameSource& source, const RollbackNotice& message) {
+void Shard::handle_message(const net::FrameSource& source, const replica::RollbackNotice& message) {
   if (message.process_id != identity_.process_id) return;
   node_.report_disk_rollback(
       fmt::format("node {} saw WAL position={} on shard {}, or a later disk of this node",

@@ -58,9 +58,9 @@ class Shard final : net::PeerHost, RequestHandler {
   net::PeerNetwork& get_network() { return *network_; }
   const net::PeerSender& get_peer_sender() const { return peers_; }
   RequestExchange& get_exchange() { return exchange_; }
-  AdmissionPacer& get_pacer() { return pacer_; }
+  replica::AdmissionPacer& get_pacer() { return pacer_; }
   Router& get_router() { return router_; }
-  ReplicaCaller& get_caller() { return caller_; }
+  replica::ReplicaCaller& get_caller() { return caller_; }
   KafkaBackend& get_backend() { return backend_; }
   kafka::Server& get_server() { return *server_; }
   // Only that of shard 0 watches any node.
@@ -100,19 +100,20 @@ class Shard final : net::PeerHost, RequestHandler {
   void handle_requester_closed(net::ConnectionId connection) override;
 
   // RequestHandler
-  void execute_request(RoutedRequest& request, ReplyAddress reply_address) override;
-  void handle_replies(std::vector<RoutedReply>& replies) override {
+  void execute_request(replica::RoutedRequest& request,
+                       replica::ReplyAddress reply_address) override;
+  void handle_replies(std::vector<replica::RoutedReply>& replies) override {
     router_.handle_replies(replies);
   }
 
   void record_peer_activity(NodeId node);
   void handle_protocol_frame(NodeId sender, GroupId group, const format::Frame& frame);
-  void handle_message(const net::FrameSource& source, ForwardedRequests message);
-  void handle_message(const net::FrameSource& source, ForwardedReplies message);
-  void handle_message(const net::FrameSource& source, const ReplicaCall& message);
-  void handle_message(const net::FrameSource& source, ReplicaCallReply message);
-  void handle_message(const net::FrameSource& source, const HeartbeatBundle& message);
-  void handle_message(const net::FrameSource& source, const RollbackNotice& message);
+  void handle_message(const net::FrameSource& source, replica::ForwardedRequests message);
+  void handle_message(const net::FrameSource& source, replica::ForwardedReplies message);
+  void handle_message(const net::FrameSource& source, const replica::ReplicaCall& message);
+  void handle_message(const net::FrameSource& source, replica::ReplicaCallReply message);
+  void handle_message(const net::FrameSource& source, const replica::HeartbeatBundle& message);
+  void handle_message(const net::FrameSource& source, const replica::RollbackNotice& message);
   void handle_message(const net::FrameSource& source, const SilenceNotice& message);
   void handle_message(const net::FrameSource& source, HealthReport message);
 
@@ -121,9 +122,10 @@ class Shard final : net::PeerHost, RequestHandler {
   void run_on_home_shard(GroupId group, Action action);
   template <typename Action>
   void post_to_all_loops(const Action& action);
-  HostedReplica* find_replica(GroupId group) const;
-  void call_local_replica(GroupId group, const CallArguments& arguments, CallCallback on_done);
-  void send_call_reply(net::ConnectionId connection, ReplicaCallReply reply);
+  replica::HostedReplica* find_replica(GroupId group) const;
+  void call_local_replica(GroupId group, const replica::CallArguments& arguments,
+                          replica::CallCallback on_done);
+  void send_call_reply(net::ConnectionId connection, replica::ReplicaCallReply reply);
   std::vector<NodeId> list_candidates(GroupId group);
   void check_peers(Task on_done);
   void record_reset(const net::Disconnection& disconnection);
@@ -154,8 +156,8 @@ class Shard final : net::PeerHost, RequestHandler {
       loop_.create_disk_queue(io::DiskPriority::kDecompression);
   RequestExchange exchange_;
   Router router_;
-  ReplicaCaller caller_;
-  AdmissionPacer pacer_{loop_};
+  replica::ReplicaCaller caller_;
+  replica::AdmissionPacer pacer_{loop_};
   // Null on a frontend, and after release_storage.
   std::unique_ptr<Storage> storage_;
   bool is_released_ = false;

@@ -55,8 +55,8 @@ void add_peer_metrics(MetricSet& set, const net::PeerStatistics& peers) {
   set.add_counter("peer_invalid_frames", "Frames that did not decode.", peers.invalid_frame_count);
 }
 
-void add_replica_metrics(MetricSet& set, const ReplicaTotals& replicas,
-                         const TransferStatistics& transfers) {
+void add_replica_metrics(MetricSet& set, const replica::ReplicaTotals& replicas,
+                         const replica::TransferStatistics& transfers) {
   for (const vsr::Role role : {vsr::Role::kPrimary, vsr::Role::kBackup, vsr::Role::kViewChange,
                                vsr::Role::kRecovering, vsr::Role::kLearner}) {
     set.add_gauge("replicas", "Replicas on this node.",
@@ -128,7 +128,7 @@ std::string format_node_metrics(const NodeStatistics& statistics) {
   }
   set.add_gauge("disk_full", "1 if appends are refused for lack of disk space.",
                 std::ranges::any_of(statistics.shards, &ShardStatistics::is_disk_full));
-  for (const VolumeStatus& volume : statistics.volumes) {
+  for (const replica::VolumeStatus& volume : statistics.volumes) {
     const std::string labels = fmt::format("data_directory={:?}", volume.path);
     set.add_gauge("disk_failed", "1 if the node runs without this data directory.",
                   !volume.failure.empty(), labels);

@@ -24,7 +24,7 @@ Result<> check_attestable(const PeerGenerations& generations, Shard& shard) {
     return make_error(ErrorCode::kUnavailable, "the process has released its data directory");
   bool is_restored = false;
   std::set<NodeId> unmerged_nodes;
-  shard.get_replicas()->for_each_replica([&](const HostedReplica& replica) {
+  shard.get_replicas()->for_each_replica([&](const replica::HostedReplica& replica) {
     is_restored |= replica.get_protocol().is_restored();
     for (const NodeId node : list_unmerged_members(replica.get_protocol(), generations))
       unmerged_nodes.insert(node);

@@ -105,13 +105,13 @@ void Route::send_waiting_requests() {
   }
 }
 
-void Route::handle_reply(RoutedReply& reply) {
+void Route::handle_reply(replica::RoutedReply& reply) {
   const auto sequence = static_cast<std::uint32_t>(reply.id);
   if (reply.id == make_id(IdKind::kOrdered, sequence)) {
     handle_ordered_reply(sequence, reply.reply);
   } else if (reply.id == make_id(IdKind::kUnordered, sequence)) {
     handle_unordered_reply(sequence, reply.reply);
-  } else if (reply.location.token != AdmissionToken{} ||
+  } else if (reply.location.token != replica::AdmissionToken{} ||
              (probed_node_ != NodeId{} && sequence == probe_sequence_)) {
     handle_location(reply.location);
   }
@@ -258,7 +258,7 @@ void Route::fail_ordered_requests() {
 void Route::fail_unordered_request(std::uint32_t sequence) {
   PendingRequest pending = std::move(unordered_.extract(sequence).mapped());
   ++context_.statistics.failed_request_count;
-  const bool was_sent = pending.token != AdmissionToken{};
+  const bool was_sent = pending.token != replica::AdmissionToken{};
   pending.on_reply({.outcome = was_sent ? Outcome::kUnknown : Outcome::kNotExecuted});
 }
 
@@ -316,11 +316,11 @@ void Route::probe_next_candidate() {
   if (!candidates.empty()) send_probe(candidates[candidate_index_++ % candidates.size()]);
 }
 
-void Route::handle_location(PrimaryLocation location) {
+void Route::handle_location(replica::PrimaryLocation location) {
   const MonotonicTime now = context_.loop.get_monotonic_time();
   probed_node_ = {};
   probe_deadline_ = now;
-  if (location.token != AdmissionToken{}) {
+  if (location.token != replica::AdmissionToken{}) {
     failed_probe_count_ = 0;
     candidate_index_ = 0;
     resume_checks();

@@ -48,7 +48,7 @@ class Route {
   void forget_primary(NodeId node) {
     if (primary_.node == node) primary_ = {};
   }
-  void handle_reply(RoutedReply& reply);
+  void handle_reply(replica::RoutedReply& reply);
   // node may have become the primary.
   void handle_primary_hint(NodeId node);
   void handle_disconnection(const net::Disconnection& disconnection);
@@ -68,13 +68,13 @@ class Route {
     NodeId node;
     // The requests with this flag form a prefix of ordered_.
     bool is_resubmission_cancelled = false;
-    AdmissionToken token;
+    replica::AdmissionToken token;
     std::optional<vsr::Arrival> arrival;
     // That of the primary that the route was using when the request arrived, or LeaderEpoch{}.
     LeaderEpoch arrival_epoch;
   };
 
-  bool has_primary() const { return primary_.token != AdmissionToken{}; }
+  bool has_primary() const { return primary_.token != replica::AdmissionToken{}; }
   bool is_idle() const { return ordered_.empty() && unordered_.empty(); }
   std::uint64_t make_id(IdKind kind, std::uint32_t sequence) const;
 
@@ -100,7 +100,7 @@ class Route {
 
   void send_probe(NodeId node);
   void probe_next_candidate();
-  void handle_location(PrimaryLocation location);
+  void handle_location(replica::PrimaryLocation location);
 
   void schedule_check(Duration delay);
   // Checks stop while has_only_long_polls(). Whatever can set a deadline must resume them.
@@ -115,7 +115,7 @@ class Route {
   std::uint64_t id_prefix_;
   RouteContext& context_;
   InterruptionMonitor& interruptions_;
-  PrimaryLocation primary_;
+  replica::PrimaryLocation primary_;
   // The highest leader epoch that the route has seen, and when it first did.
   LeaderEpoch known_epoch_;
   MonotonicTime known_epoch_time_;
@@ -128,7 +128,7 @@ class Route {
   RingQueue<PendingRequest> ordered_;
   std::uint32_t first_ordered_sequence_ = 0;
   std::size_t ordered_in_flight_count_ = 0;
-  AdmissionToken ordered_token_;
+  replica::AdmissionToken ordered_token_;
   std::map<std::uint32_t, PendingRequest> unordered_;
   std::uint32_t next_unordered_sequence_ = 0;
   bool has_waiting_requests_ = false;

@@ -71,7 +71,7 @@ void ShardReplicas::apply_metadata(std::shared_ptr<const control::ClusterMetadat
 void ShardReplicas::update_format_policies() const {
   for (const auto& part : parts_) {
     part->replicas.for_each_replica(
-        [&](HostedReplica& replica) { part->follower.update_format_policy(replica); });
+        [&](replica::HostedReplica& replica) { part->follower.update_format_policy(replica); });
   }
 }
 
@@ -86,7 +86,7 @@ std::optional<GroupId> ShardReplicas::find_full_producer_table() const {
 void ShardReplicas::place_replica(GroupId group, const control::Assignment* assignment) {
   if (assignment == nullptr || !assignment->includes_node(dependencies_.options.node_id) ||
       storage::get_shard_index(group, dependencies_.shard_count) != dependencies_.shard_index ||
-      search_sets([group](const ReplicaSet& set) { return set.has_group(group); }) ||
+      search_sets([group](const replica::ReplicaSet& set) { return set.has_group(group); }) ||
       standbys_.start_standby(group)) {
     return;
   }
@@ -107,7 +107,7 @@ void ShardReplicas::place_replica(GroupId group, const control::Assignment* assi
 void ShardReplicas::publish_status(Part& part) const {
   const auto replica_count = static_cast<std::int64_t>(part.replicas.count_groups());
   const storage::ShardStore& store = part.replicas.get_context().store;
-  part.volume.update_status([&](VolumeStatus& status) {
+  part.volume.update_status([&](replica::VolumeStatus& status) {
     status.replica_count +=
         replica_count - std::exchange(part.published_replica_count, replica_count);
     if (dependencies_.shard_index != 0) return;
@@ -119,7 +119,7 @@ void ShardReplicas::publish_status(Part& part) const {
   });
 }
 
-void ShardReplicas::abandon_volume(const Volume& volume) {
+void ShardReplicas::abandon_volume(const replica::Volume& volume) {
   const auto found =
       std::ranges::find_if(parts_, [&](auto& part) { return &part->volume == &volume; });
   Part& part = *abandoned_parts_.emplace_back(std::move(*found));
@@ -150,7 +150,8 @@ void ShardReplicas::abandon_volume(const Volume& volume) {
   }));
 }
 
-void ShardReplicas::run_on_all(absl::FunctionRef<void(ReplicaSet&, Task)> action, Task on_done) {
+void ShardReplicas::run_on_all(absl::FunctionRef<void(replica::ReplicaSet&, Task)> action,
+                               Task on_done) {
   const Completion completion(std::move(on_done));
   for (const auto& part : parts_) {
     std::list<Task>& pending = part->pending_completions;
@@ -167,7 +168,7 @@ void ShardReplicas::run_on_all(absl::FunctionRef<void(ReplicaSet&, Task)> action
 void ShardReplicas::purge_newer_formats(FormatVersion level, Function<void(bool)> on_done) {
   const auto is_purged = std::make_shared<bool>(true);
   run_on_all(
-      [&](ReplicaSet& set, Task on_set_done) {
+      [&](replica::ReplicaSet& set, Task on_set_done) {
         set.get_context().store.purge_newer_formats(
             level,
             [is_purged, on_set_done = std::move(on_set_done)](const Result<>& result) mutable {
@@ -179,7 +180,7 @@ void ShardReplicas::purge_newer_formats(FormatVersion level, Function<void(bool)
 }
 
 void ShardReplicas::close_replicas(Task on_closed) {
-  run_on_all(std::mem_fn(&ReplicaSet::close_replicas), std::move(on_closed));
+  run_on_all(std::mem_fn(&replica::ReplicaSet::close_replicas), std::move(on_closed));
 }
 
 std::vector<std::shared_ptr<const void>> ShardReplicas::take_closed_objects() {
@@ -189,10 +190,10 @@ std::vector<std::shared_ptr<const void>> ShardReplicas::take_closed_objects() {
   return objects;
 }
 
-ReplicaSet::HeartbeatsByNode ShardReplicas::handle_tick(MonotonicTime now) {
-  ReplicaSet::HeartbeatsByNode heartbeats;
+replica::ReplicaSet::HeartbeatsByNode ShardReplicas::handle_tick(MonotonicTime now) {
+  replica::ReplicaSet::HeartbeatsByNode heartbeats;
   for (const auto& part : parts_) {
-    ReplicaSet::HeartbeatsByNode added = part->replicas.handle_tick(now);
+    replica::ReplicaSet::HeartbeatsByNode added = part->replicas.handle_tick(now);
     heartbeats.merge(added);
     for (auto& [node, others] : added)
       std::ranges::move(others, std::back_inserter(heartbeats[node]));
@@ -201,8 +202,8 @@ ReplicaSet::HeartbeatsByNode ShardReplicas::handle_tick(MonotonicTime now) {
   if (parts_.size() > 1) detect_stalls(now);
   reconcile_standbys();
   if (dependencies_.options.data_directories.size() > 1 && !standbys_.is_changing_files()) {
-    std::vector<ReplicaSet*> sets;
-    for_each_set([&](ReplicaSet& set) { sets.push_back(&set); });
+    std::vector<replica::ReplicaSet*> sets;
+    for_each_set([&](replica::ReplicaSet& set) { sets.push_back(&set); });
     balancer_.handle_tick(sets, now);
   }
   return heartbeats;
@@ -211,8 +212,8 @@ ReplicaSet::HeartbeatsByNode ShardReplicas::handle_tick(MonotonicTime now) {
 void ShardReplicas::reconcile_standbys() {
   if (!metadata_) return;
   for (const GroupId group : standbys_.list_groups()) {
-    if (ReplicaSet* active_set = search_sets(
-            [group](ReplicaSet& set) { return set.has_group(group) ? &set : nullptr; })) {
+    if (replica::ReplicaSet* active_set = search_sets(
+            [group](replica::ReplicaSet& set) { return set.has_group(group) ? &set : nullptr; })) {
       standbys_.reconcile_standby(group, *active_set);
     } else if (abandoned_parts_.empty()) {
       // The member was removed, so the standby's set will remove it too.

@@ -12,7 +12,7 @@ namespace vrlog::node {
 
 // One shard's part of a started volume.
 struct ShardVolume {
-  Volume& volume;
+  replica::Volume& volume;
   // The shard's loop, with the volume's disk scheduler.
   io::EventLoop& loop;
   storage::RecoveredShard& recovered;
@@ -30,7 +30,7 @@ class ShardReplicas {
   void apply_metadata(std::shared_ptr<const control::ClusterMetadata> metadata);
   // Stops the volume's replicas, and creates learners for them on the others, of which there is
   // one.
-  void abandon_volume(const Volume& volume);
+  void abandon_volume(const replica::Volume& volume);
   // Reports whether storage::ShardStore::purge_newer_formats has succeeded on every volume.
   void purge_newer_formats(FormatVersion level, Function<void(bool)> on_done);
   void close_replicas(Task on_closed);
@@ -43,39 +43,42 @@ class ShardReplicas {
     for (const auto& part : parts_) part->replicas.for_each_replica(std::ref(callback));
   }
   void broadcast_event(auto event) const {
-    for_each_replica([&](HostedReplica& replica) { replica.send_event(event); });
+    for_each_replica([&](replica::HostedReplica& replica) { replica.send_event(event); });
   }
 
   // Returns the first result of search(set) that converts to true.
-  template <typename Search, typename Found = std::invoke_result_t<Search, ReplicaSet&>>
+  template <typename Search, typename Found = std::invoke_result_t<Search, replica::ReplicaSet&>>
   Found search_sets(Search search) const {
     for (const auto& part : parts_) {
       if (Found found = search(part->replicas)) return found;
     }
     return {};
   }
-  HostedReplica* find_replica(GroupId group) const {
-    return search_sets([group](const ReplicaSet& set) { return set.find_replica(group); });
+  replica::HostedReplica* find_replica(GroupId group) const {
+    return search_sets([group](const replica::ReplicaSet& set) { return set.find_replica(group); });
   }
-  HostedReplica* find_replica_if(auto predicate) const {
-    return search_sets([&](const ReplicaSet& set) { return set.find_replica_if(predicate); });
-  }
-  UnusableSegments* find_unusable_segments(GroupId group) const {
+  replica::HostedReplica* find_replica_if(auto predicate) const {
     return search_sets(
-        [group](const ReplicaSet& set) { return set.find_unusable_segments(group); });
+        [&](const replica::ReplicaSet& set) { return set.find_replica_if(predicate); });
+  }
+  replica::UnusableSegments* find_unusable_segments(GroupId group) const {
+    return search_sets(
+        [group](const replica::ReplicaSet& set) { return set.find_unusable_segments(group); });
   }
   auto find_problem(absl::FunctionRef<bool(GroupId)> is_relevant) const {
-    return search_sets([&](const ReplicaSet& set) { return set.find_problem(is_relevant); });
+    return search_sets(
+        [&](const replica::ReplicaSet& set) { return set.find_problem(is_relevant); });
   }
   std::optional<GroupId> find_full_producer_table() const;
   void update_format_policies() const;
   bool are_all_disks_full() const {
-    return !search_sets([](ReplicaSet& set) { return !set.get_context().store.is_disk_full(); });
+    return !search_sets(
+        [](replica::ReplicaSet& set) { return !set.get_context().store.is_disk_full(); });
   }
   bool is_moving_replica() const { return balancer_.is_moving_replica(); }
-  bool is_isolated() const { return search_sets(std::mem_fn(&ReplicaSet::is_isolated)); }
+  bool is_isolated() const { return search_sets(std::mem_fn(&replica::ReplicaSet::is_isolated)); }
 
-  ReplicaSet::HeartbeatsByNode handle_tick(MonotonicTime now);
+  replica::ReplicaSet::HeartbeatsByNode handle_tick(MonotonicTime now);
   void record_message(NodeId sender) {
     for (const auto& part : parts_) part->replicas.record_message(sender);
   }
@@ -93,10 +96,10 @@ class ShardReplicas {
   struct Part {
     Part(ShardReplicas& owner, const ShardVolume& source, std::uint64_t scrub_rate);
 
-    Volume& volume;
+    replica::Volume& volume;
     AssignmentFollower follower;
-    ReplicaSet& replicas = follower.get_replicas();
-    std::optional<Scrubber> scrubber;
+    replica::ReplicaSet& replicas = follower.get_replicas();
+    std::optional<replica::Scrubber> scrubber;
     // This shard's share of VolumeStatus::replica_count.
     std::int64_t published_replica_count = 0;
     DiskMeter disk_meter;
@@ -110,15 +113,15 @@ class ShardReplicas {
 
   // Calls action(set, on_set_done), and on_done once every set has called on_set_done or has
   // failed.
-  void run_on_all(absl::FunctionRef<void(ReplicaSet&, Task)> action, Task on_done);
+  void run_on_all(absl::FunctionRef<void(replica::ReplicaSet&, Task)> action, Task on_done);
   void place_replica(GroupId group, const control::Assignment* assignment);
   void publish_status(Part& part) const;
   void reconcile_standbys();
   void detect_stalls(MonotonicTime now);
 
   AssignmentFollower::Dependencies dependencies_;
-  TransferLimiter limiter_;
-  TransferLimiter rebalance_limiter_{dependencies_.loop, 0};
+  replica::TransferLimiter limiter_;
+  replica::TransferLimiter rebalance_limiter_{dependencies_.loop, 0};
   FoundingProof founding_proof_;
   std::shared_ptr<const control::ClusterMetadata> metadata_;
   std::vector<std::unique_ptr<Part>> parts_;
@@ -127,7 +130,7 @@ class ShardReplicas {
   std::vector<ShardStatistics> abandoned_statistics_;
   storage::WalPosition abandoned_wal_position_ = 0;
   VolumeBalancer balancer_;
-  StandbyReplicas standbys_{[this](GroupId group) {
+  replica::StandbyReplicas standbys_{[this](GroupId group) {
     if (metadata_) place_replica(group, metadata_->find_assignment(group));
   }};
   Lifetime lifetime_;

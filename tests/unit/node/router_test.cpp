@@ -45,12 +45,12 @@ struct RoutingNode final : net::PeerHost, RequestHandler {
     network->adopt_socket(std::move(socket));
   }
   Result<> handle_frame(const net::FrameSource& source, const format::Frame& frame) override {
-    if (frame.envelope.type == ForwardedRequests::kFrameType) {
-      exchange.handle_forwarded_requests(source.connection,
-                                         format::decode_frame<ForwardedRequests>(frame).value());
+    if (frame.envelope.type == replica::ForwardedRequests::kFrameType) {
+      exchange.handle_forwarded_requests(
+          source.connection, format::decode_frame<replica::ForwardedRequests>(frame).value());
     } else {
-      exchange.handle_forwarded_replies(source.peer.node_id,
-                                        format::decode_frame<ForwardedReplies>(frame).value());
+      exchange.handle_forwarded_replies(
+          source.peer.node_id, format::decode_frame<replica::ForwardedReplies>(frame).value());
     }
     return {};
   }
@@ -58,10 +58,10 @@ struct RoutingNode final : net::PeerHost, RequestHandler {
   void handle_disconnected(const net::Disconnection& disconnection) override {
     router.handle_disconnection(disconnection);
   }
-  void execute_request(RoutedRequest& request, ReplyAddress address) override {
+  void execute_request(replica::RoutedRequest& request, replica::ReplyAddress address) override {
     admission.add_request(request, std::move(address));
   }
-  void handle_replies(std::vector<RoutedReply>& replies) override {
+  void handle_replies(std::vector<replica::RoutedReply>& replies) override {
     router.handle_replies(replies);
   }
 
@@ -72,7 +72,7 @@ struct RoutingNode final : net::PeerHost, RequestHandler {
   net::PeerSender peers;
   RequestExchange exchange;
   Router router;
-  AdmissionQueue admission;
+  replica::AdmissionQueue admission;
 };
 
 struct RoutingCluster {
@@ -94,9 +94,9 @@ struct RoutingCluster {
   void elect_primary(std::uint32_t id) {
     ++leader_epoch;
     for (RoutingNode& node : nodes) {
-      PrimaryLocation location{.node = NodeId{id}};
+      replica::PrimaryLocation location{.node = NodeId{id}};
       if (node.options.node_id == location.node) {
-        location = {location.node, leader_epoch, AdmissionToken(leader_epoch.value)};
+        location = {location.node, leader_epoch, replica::AdmissionToken(leader_epoch.value)};
       }
       node.admission.set_location(location);
     }
