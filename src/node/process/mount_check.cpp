@@ -69,7 +69,7 @@ std::optional<std::string> find_missing_mount(const std::filesystem::path& path,
       return directory.starts_with(mount.mount_point.string() + '/');
     });
     if (found == mounts.end()) return std::nullopt;
-    const OptionalMount mount = *found;
+    const OptionalMount mount = std::move(*found);
     mounts.erase(found);
     if (is_missing(mount)) return mount.mount_point;
     if (mount.bind_source.empty()) continue;
