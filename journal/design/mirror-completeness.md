@@ -46,5 +46,7 @@ Against Kafka 4.4.0, the offsets of a classic and a KIP-848 group were copied, a
 | The mirror reports to the control primary | Rejected: it needs a new format, or is lost at a failover. |
 | The lag is part of the stored progress, which the node reads (chosen) | It works before a finalize, and ends with its topic. |
 
-A lag of 0 proves little beside a running producer, because the mirror trails by milliseconds, so a source whose end has moved also needs `--force`. The lag of a
+A lag of 0 proves little beside a running producer, because the mirror trails by milliseconds, so a source whose end has moved also needs `--force`. A refusal that was
+always final could fail the migration runbook for two sync intervals after the producers had stopped, so beside a live following mirror it is `unavailable`, which the
+command retries. A producer that pauses for a whole interval can thus go unnoticed. The lag of a
 following mirror expires by the wall clock; a skew of over 10 s between its machine and the node refuses a promotion, or accepts one for that much longer.
