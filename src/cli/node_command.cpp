@@ -217,7 +217,7 @@ Command make_node_command() {
         "--admin, in each group with no intact majority. Their offsets are reused. This forks a "
         "one-member "
         "group that has grown or moved since.",
-        {},
+        {{"topic", {"--topic", "Confirm only the partitions of this topic."}}},
         print_confirmed_replicas,
         confirm_restore},
        make_attest_command(),

@@ -39,8 +39,8 @@ namespace {
 // A checkpoint only shortens the successor's boot, so a slow one is not awaited.
 constexpr Duration kFinalCheckpointTimeout = 1400ms;
 
-constexpr std::array<std::string_view, 4> kOperationsWithoutArguments{
-    "node.status", "node.confirm_restore", "node.resolve_forks", "cluster.verify"};
+constexpr std::array<std::string_view, 3> kOperationsWithoutArguments{
+    "node.status", "node.resolve_forks", "cluster.verify"};
 
 Buffer find_node_file(const storage::DataDirectory& directory, std::string_view name) {
   const auto found = directory.files.find(std::string(name));
@@ -183,7 +183,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     } else if (operation == "partition.undelete_records") {
       undelete_records(shards_, arguments, std::move(on_done));
     } else if (operation == "node.confirm_restore") {
-      confirm_restore(shards_, *agent_, std::move(on_done));
+      confirm_restore(shards_, *agent_, arguments, std::move(on_done));
     } else if (operation == "node.attest_disk") {
       attest_disks(*agent_, arguments, std::move(on_done));
     } else if (operation == "node.resolve_forks") {

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/log.h"
+#include "control/admin/arguments.h"
 #include "node/assignment/lost_epochs.h"
 
 namespace vrlog::node {
@@ -37,14 +38,17 @@ void confirm_loss(replica::HostedReplica& replica, const ClusterView& view, Wall
 }
 
 // Returns the confirmed replicas.
-Json confirm_shard(Shard& shard) {
+Json confirm_shard(std::optional<TopicId> selected_topic, Shard& shard) {
+  const auto is_selected = [&](GroupId group) {
+    return !selected_topic || group.topic == selected_topic;
+  };
   Json confirmed = Json::array();
   if (shard.get_replicas() == nullptr) return confirmed;
   std::size_t set_count = 0;
   bool has_all_disks = false;
   WallTime wall_time;
   shard.get_replicas()->for_each_set([&](replica::ReplicaSet& set) {
-    set.confirm_restore();
+    set.confirm_restore(selected_topic);
     has_all_disks = ++set_count == shard.get_options().list_data_directories().size();
     wall_time = set.get_context().loop.get_wall_time();
   });
@@ -57,18 +61,19 @@ Json confirm_shard(Shard& shard) {
   };
   shard.get_replicas()->for_each_set([&](replica::ReplicaSet& set) {
     if (!has_all_disks) return;
-    for (const GroupId group : set.confirm_unusable_replicas()) {
+    for (const GroupId group : set.confirm_unusable_replicas(selected_topic)) {
       log_warning("event=restore_confirmed group={} has_durable_record=false", group);
       add_replica(group, Offset{0}, true);
     }
     for (const GroupId group : set.list_groups()) {
       const replica::UnusableSegments* segments = set.find_unusable_segments(group);
-      if (segments == nullptr || !segments->needs_salvage()) continue;
+      if (!is_selected(group) || segments == nullptr || !segments->needs_salvage()) continue;
       add_replica(group, Offset{0}, false);
       confirmed.back()["needs_salvage"] = true;
     }
   });
   shard.get_replicas()->for_each_replica([&](replica::HostedReplica& replica) {
+    if (!is_selected(replica.get_group())) return;
     const vsr::Replica& protocol = replica.get_protocol();
     if (!protocol.needs_loss_confirmation() && !protocol.needs_epoch_confirmation()) return;
     // A disk that is out of service can return with the member that this learner would replace.
@@ -83,8 +88,9 @@ Json confirm_shard(Shard& shard) {
   return confirmed;
 }
 
-void confirm_shards(const ShardSet& shards, control::Agent::AdminCallback on_done) {
-  shards.query_all(confirm_shard,
+void confirm_shards(const ShardSet& shards, std::optional<TopicId> topic,
+                    control::Agent::AdminCallback on_done) {
+  shards.query_all([topic](Shard& shard) { return confirm_shard(topic, shard); },
                    [on_done = std::move(on_done)](const std::vector<Json>& shard_replicas) mutable {
                      Json replicas = Json::array();
                      for (const Json& part : shard_replicas)
@@ -96,16 +102,29 @@ void confirm_shards(const ShardSet& shards, control::Agent::AdminCallback on_don
                    });
 }
 
+Result<std::optional<TopicId>> parse_topic(const Json& json,
+                                           const control::ClusterMetadata& metadata) {
+  const auto name =
+      TRY(TRY(control::Arguments::parse_object(json, "topic")).find_value<std::string>("topic"));
+  if (!name) return std::nullopt;
+  const control::Topic* topic = metadata.find_topic(*name);
+  if (topic == nullptr)
+    return make_error(ErrorCode::kNotFound, "this node knows no topic {:?}", *name);
+  return topic->id;
+}
+
 }  // namespace
 
-void confirm_restore(const ShardSet& shards, control::Agent& agent,
+void confirm_restore(const ShardSet& shards, control::Agent& agent, const Json& arguments,
                      control::Agent::AdminCallback on_done) {
+  const auto topic = parse_topic(arguments, *agent.get_metadata());
+  if (!topic) return on_done(tl::make_unexpected(topic.error()));
   if (const Result<> started = agent.check_identity_verified(); !started)
     return on_done(tl::make_unexpected(started.error()));
   agent.check_control_nodes(
-      [&shards, on_done = std::move(on_done)](const Result<>& checked) mutable {
+      [&shards, topic = *topic, on_done = std::move(on_done)](const Result<>& checked) mutable {
         if (!checked) return on_done(tl::make_unexpected(checked.error()));
-        confirm_shards(shards, std::move(on_done));
+        confirm_shards(shards, topic, std::move(on_done));
       });
 }
 

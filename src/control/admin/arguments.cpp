@@ -13,9 +13,9 @@ constexpr std::size_t kMaxStringSize = 4096;
 
 // Omitting one of these widens an operation or removes a safeguard, and null is what a script
 // passes for a variable that is not set.
-constexpr auto kRestrictingNames =
-    std::to_array<std::string_view>({"client_id", "deny", "dry_run", "format_version", "node_ids",
-                                     "prefix", "resource_name", "topic_id", "topics", "user"});
+constexpr auto kRestrictingNames = std::to_array<std::string_view>(
+    {"client_id", "deny", "dry_run", "format_version", "node_ids", "prefix", "resource_name",
+     "topic", "topic_id", "topics", "user"});
 
 // Arguments can become metadata, which every node stores.
 bool is_within_limits(const Json& json, int depth) {

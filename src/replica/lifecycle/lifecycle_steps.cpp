@@ -69,16 +69,18 @@ void ReplicaSet::handle_heartbeat(NodeId sender, const vsr::Heartbeat& heartbeat
                    .serving_duration = get_unusable_segments(group).measure_serving_duration()});
 }
 
-void ReplicaSet::confirm_restore() {
+void ReplicaSet::confirm_restore(std::optional<TopicId> topic) {
   for (const auto& [group, slot] : slots_) {
-    if (slot.state == SlotState::kRunning) slot.follower->confirm_restore(*slot.replica);
+    if (slot.state == SlotState::kRunning && (!topic || group.topic == topic))
+      slot.follower->confirm_restore(*slot.replica);
   }
 }
 
-std::vector<GroupId> ReplicaSet::confirm_unusable_replicas() {
+std::vector<GroupId> ReplicaSet::confirm_unusable_replicas(std::optional<TopicId> topic) {
   std::vector<GroupId> groups;
   for (auto& [group, slot] : slots_) {
-    if (!is_started_ || !slot.needs_loss_confirmation()) continue;
+    if (!is_started_ || !slot.needs_loss_confirmation() || (topic && group.topic != topic))
+      continue;
     slot.is_archiving_confirmed = true;
     groups.push_back(group);
   }

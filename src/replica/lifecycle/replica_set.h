@@ -83,11 +83,12 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   void delete_superseded_copy(GroupId group, const SupersededCopy& facts, Task on_deleted);
   // Follows delete_copy of a copy that has a slot.
   void reconcile_removed_replica(GroupId group);
-  // Lets the waiting sole members resume, unless a later epoch is known.
-  void confirm_restore();
+  // Lets the waiting sole members resume, unless a later epoch is known. A topic limits this
+  // function and the next to its groups.
+  void confirm_restore(std::optional<TopicId> topic);
   // Returns the unusable replicas that need a confirmation. Each becomes an archive, and is then
   // treated as a replica that the backup lacked.
-  std::vector<GroupId> confirm_unusable_replicas();
+  std::vector<GroupId> confirm_unusable_replicas(std::optional<TopicId> topic);
   AssignmentFacts get_assignment_facts(GroupId group) const {
     return source_.get_assignment_facts(group);
   }
