@@ -134,10 +134,10 @@ std::string format_node_metrics(const NodeStatistics& statistics) {
                   !volume.failure.empty(), labels);
     set.add_gauge("disk_replicas", "Replicas in this data directory.", volume.replica_count,
                   labels);
-    if (volume.report && volume.report->seconds_until_full) {
+    if (volume.report) {
       set.add_gauge("disk_seconds_until_full",
                     "Time until this data directory refuses appends at its recent rate.",
-                    *volume.report->seconds_until_full, labels);
+                    volume.report->seconds_until_full.value_or(UINT32_MAX), labels);
     }
   }
   for (const auto& [problem, name] : kNodeProblemNames) {
