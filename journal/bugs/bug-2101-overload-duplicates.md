@@ -19,3 +19,4 @@
 - **Also changed:** The 250 ms for a former primary no longer apply if the same node has only changed its token, as it does when it
   refuses waiting requests in an overload.
 - **Test:** `SlowPrimary.*` and `Router.RequestWaitsOnlyTheHoldTimeoutForASilentPrimary`.
+- **Measured** once, with an unoptimized build on a busy machine: the same load gave no duplicate and no failure in 539,911 records, and took 44 s.

@@ -74,3 +74,47 @@ This goal was not reached, because it contradicts the first. All of these were r
 | Keep naming the old node while it runs | Most batches would be forwarded for good, and a rebalance would move no load. |
 
 Retries hide the close from librdkafka and sarama. kafka-python 2.0 has none by default, and fails the requests in flight.
+
+## Measurements
+
+Three nodes on loopback, six partitions of three replicas for each row, and producers at up to 100 records a second. Node 2 is drained, stopped or killed, and
+returns 8 s later. A "shared" row has two producers with the default client ID, and a further one starts after the event and after the return; a "lone" row has one with its
+own ID. The machine's load average was 100 to 200 on 32 cores, so vrlog had `failure_timeout = "2s"`. 1.6.0 was an unoptimized build, and 1.5.0 and
+Apache Kafka 4.4.0 were not. Kafka has no drain, and its node returned later. Each cell has two runs. The runs did not alternate, so small differences mean nothing.
+
+| Drain / SIGTERM / SIGKILL | Counted | 1.5.0 | 1.6.0 | Kafka |
+|---|---|---|---|---|
+| kafka-python 2.0.2, shared | Failed | 36, 27 / 21, 21 / 24, 24 | 30, 29 / 22, 19 / 31, 39 | - / 54, 62 / 50, 488 |
+| The same, lone | Failed | 0, 0 / 4, 8 / 5, 6 | 0, 0 / 6, 4 / 9, 15 | - / 15, 18 / 8, 151 |
+| With a refresh every 2 s, shared | Failed | 17, 19 / 51, 31 / 46, 78 | 29, 20 / 20, 25 / 28, 24 | - / 56, 78 / 24, 474 |
+| The same, lone | Failed | 5, 8 / 6, 8 / 8, 5 | 7, 9 / 6, 10 / 11, 12 | - / 22, 11 / 13, 143 |
+| With retries, shared | Inverted | 2, 4 / 2, 3 / 2, 3 | 7, 4 / 3, 1 / 7, 8 | - / 31, 16 / 15, 26 |
+| The same, lone | Inverted | 0, 0 / 0, 0 / 0, 0 | 0, 0 / 1, 1 / 2, 3 | - / 5, 6 / 3, 9 |
+| librdkafka 2.0.2, shared and lone | Inverted | 0 | 0 | - / 4,529, 316 / 1,207, 5,352 |
+| sarama 1.22.1, shared and lone | Failed | 0 | 0 | - / 3, 20 / 813, 941 |
+
+These runs had no other failure or inversion, and no duplicate on 1.6.0. 1.5.0 had one duplicate (kafka-python) and Kafka 15 (librdkafka).
+
+- **The gap to Kafka:** After a SIGKILL, kafka-python failed more records than in Kafka's better run: 9 and 15 against 8 alone, and 28 against 24 with refreshes.
+- **The gap to 1.5.0:** kafka-python gained nothing except with shared IDs and refreshes, and did worse after a SIGKILL. The cause was not traced. The slower build and
+  the withheld error are suspects.
+- **sarama with 16 busy producers and six kills:** 0 failed records in two runs, against 786 with the default ID and 4 with unique IDs in one run of 1.5.0.
+- **40 librdkafka producers after a site's power loss with a late boot:** no refusal from 25 s after the recovery, in three rounds.
+- **kafka-go was not measured.** Debian's 0.2.1 sends only Produce version 2, which neither system accepts.
+
+Two other ways to close a connection were built first, and had six runs each:
+
+| Close | Result for kafka-python |
+|---|---|
+| 50 ms after the last response, without any further response | A lone producer failed only 2 to 6 records in a restart, but three runs with retries had duplicates, six in all. It probably sends before it reads, and then discards an old response with the close. |
+| 50 ms after the refusal, without any further response | 4 to 13 inversions with a shared ID, and four duplicates. Without an error it keeps sending, and then reverses all those batches. |
+
+## librdkafka and alternating leaders
+
+A mock cluster named one of two leaders at random in each response, for librdkafka 2.0.2. Each case ran once.
+
+| Case | Result |
+|---|---|
+| Eight default producers, 4 s of alternation, and then one leader. The other brokers close the connection. | Batches still went to a wrong broker 31 s later. Alternation causes the stuck producer, and closing does not end it. |
+| The same, with `KAFKA_STORAGE_ERROR` and one response without a leader | The last such batch came 8 s after the alternation. |
+| Three idempotent producers for 70 s, with lz4, some records of 900 KB, late responses, `socket.timeout.ms=4000` and a refresh every 20 ms | No abort and no hang, as with stable leaders. So it did not reproduce the assertion in `rd_kafka_msgq_deq` or the spinning thread of an earlier fault run. |
