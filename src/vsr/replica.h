@@ -437,7 +437,8 @@ class Replica {
   std::vector<NodeId> list_unproven_nodes() const;
   std::string describe_old_disk() const;
   std::string describe_unrepairable_hole() const;
-  std::string describe_wait() const;
+  // Sets problem unless it is ReplicaProblem::kOther.
+  std::string describe_wait(ReplicaProblem& problem) const;
 
   const ReplicaOptions options_;
   Effects& effects_;

@@ -2,9 +2,15 @@
 #include <fmt/ranges.h>
 
 #include "vsr/replica.h"
-#include "vsr/wait_reasons.h"
 
 namespace vrlog::vsr {
+namespace {
+
+// format::decode_legacy_problem matches these two.
+constexpr const char* kLearnerWaitReason = "it needs a primary to follow";
+constexpr const char* kLostWritesPrefix = "its WAL has lost writes";
+
+}  // namespace
 namespace {
 
 bool has_strict_scope(const Peer& peer) {
@@ -46,7 +52,7 @@ ReplicaStatus Replica::get_status() const {
                        .commit = commit_,
                        .applied = applied_,
                        .has_holes = has_holes()};
-  status.wait_reason = describe_wait();
+  status.wait_reason = describe_wait(status.problem);
   if (status.wait_reason.empty()) return status;
   status.unproven_nodes = list_unproven_nodes();
   status.awaits_freshness = std::ranges::count(status.unproven_nodes, identity_.node) > 0;
@@ -126,20 +132,26 @@ std::string Replica::describe_unrepairable_hole() const {
                       : "`vrlog node confirm-restore` accepts the loss, and reuses their offsets");
 }
 
-std::string Replica::describe_wait() const {
-  if (get_fork()) return "its committed log differs from a peer's, so it has stopped";
+std::string Replica::describe_wait(ReplicaProblem& problem) const {
+  if (get_fork()) {
+    problem = ReplicaProblem::kForked;
+    return "its committed log differs from a peer's, so it has stopped";
+  }
   if (is_disk_stalled()) return "a disk write has not completed";
   // The log of a failed primary is no longer needed: the replica then waits for the next view.
   if (has_holes() || (!suspects_primary() && list_unproven_nodes().empty())) {
     if (fetcher_.needs_state_transfer()) return "it needs a state transfer";
-    if (needs_salvage() || (can_end_log_at_hole() && !is_loss_confirmed()))
+    if (needs_salvage() || (can_end_log_at_hole() && !is_loss_confirmed())) {
+      problem = ReplicaProblem::kLostWrites;
       return describe_unrepairable_hole();
+    }
     if (const std::optional<format::EntryId> missing = find_missing_entry()) {
       return fmt::format("it needs the entry at op={} from a peer", missing->op);
     }
   }
   if (has_working_view()) return "";
   if (!may_vote_after_damage() && is_member() && !is_restored()) {
+    problem = ReplicaProblem::kLostWrites;
     return fmt::format(
         "{} that may have held records from offset={}: it needs a primary or "
         "an undamaged majority; without one, `vrlog node confirm-restore` accepts the loss of "
@@ -151,12 +163,16 @@ std::string Replica::describe_wait() const {
   if (recovery_.is_head_unknown())
     return "the end of its log is damaged: it needs a primary or every member";
   if (needs_loss_confirmation() && (!is_member() || is_hinted_epoch_lost())) {
+    problem = ReplicaProblem::kNeedsPrimary;
     return fmt::format(
         "{}; if a majority was restored or lost, `vrlog node confirm-restore` on this node accepts "
         "the loss of the records that no member has",
         kLearnerWaitReason);
   }
-  if (!is_member()) return kLearnerWaitReason;
+  if (!is_member()) {
+    problem = ReplicaProblem::kNeedsPrimary;
+    return kLearnerWaitReason;
+  }
   if (const std::vector<NodeId> nodes = list_unproven_nodes(); !nodes.empty()) {
     return fmt::format(
         "the disks of nodes [{}] may be old copies: it needs one more intact member, or `vrlog "

@@ -83,11 +83,12 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   void delete_superseded_copy(GroupId group, const SupersededCopy& facts, Task on_deleted);
   // Follows delete_copy of a copy that has a slot.
   void reconcile_removed_replica(GroupId group);
-  // Lets the waiting sole members resume, unless a later epoch is known.
-  void confirm_restore();
+  // Lets the waiting sole members resume, unless a later epoch is known. A topic limits this
+  // function and the next to its groups.
+  void confirm_restore(std::optional<TopicId> topic);
   // Returns the unusable replicas that need a confirmation. Each becomes an archive, and is then
   // treated as a replica that the backup lacked.
-  std::vector<GroupId> confirm_unusable_replicas();
+  std::vector<GroupId> confirm_unusable_replicas(std::optional<TopicId> topic);
   AssignmentFacts get_assignment_facts(GroupId group) const {
     return source_.get_assignment_facts(group);
   }
@@ -197,6 +198,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   }
   bool is_peer_rejoining(NodeId node) const override;
   void set_needs_repair(GroupId group, bool needs_repair) override;
+  void handle_replica_error(const Error& error) override;
   bool has_node_failed(NodeId node) override { return monitor_.has_node_failed(node); }
 
   GroupSweep& get_peer_sweep(NodeId node);
@@ -283,7 +285,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
        .finish_batch = [this] { dependencies_.send_heartbeats(std::exchange(heartbeats_, {})); }}};
   EntryCacheBudget cache_budget_{context_.options.entry_cache_size};
   std::deque<std::pair<storage::WalSequence, GroupId>> wal_sequences_;
-  std::map<GroupId, std::string> reported_problems_;
+  std::map<GroupId, ProblemReport> reported_problems_;
   std::unique_ptr<io::Timer> problem_timer_ = context_.loop.create_timer([this] {
     if (!is_closing_) report_problems();
   });
