@@ -102,8 +102,10 @@ def test_rollback_restores_state_that_a_build_derived_differently(start_release,
                 and all(item["leader"] == item["replicas"][0] for item in partitions))
 
     binary = get_defective_build("divergent")
-    cluster = start_release(PREVIOUS_RELEASE)
-    cluster.roll_nodes(VRLOG, 3)
+    cluster = start_release(PREVIOUS_RELEASE, format_version=PREVIOUS_FORMAT - 1)
+    # The repair needs one member that has only run the build to which the others return.
+    if 2 not in wrong_nodes:
+        cluster.roll_nodes(VRLOG, 3)
     cluster.create_topic("lines")
     cluster.produce_lines("lines", ["line"])
     batch_size = wait_until(get_stored_size, "the size of one batch")
