@@ -19,6 +19,8 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 
 ## Replication
 
+- [replica-library](design/replica-library.md): a lifecycle without I/O, deletion proofs, and codes instead of text.
+- [replacement-after-a-joint-reboot](design/replacement-after-a-joint-reboot.md): replacing an unusable member only beside a majority.
 - [view-change](design/view-change.md): head IDs, level-triggered messages and fast handovers.
 - [offset-reservation](design/offset-reservation.md): offsets that have no gaps and are never reused.
 - [catch-up-without-wal-reads](design/catch-up-without-wal-reads.md): where a donor reads committed entries.
@@ -39,6 +41,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 
 ## Storage
 
+- [retention-inside-a-segment](design/retention-inside-a-segment.md): freeing space in a partition with one segment.
 - [shared-wal](design/shared-wal.md): one WAL and one record table for each shard.
 - [durable-write-path](design/durable-write-path.md): threads, io_uring or kernel AIO for WAL writes.
 - [wal-writes-in-flight](design/wal-writes-in-flight.md): whether WAL writes should overlap.
@@ -68,6 +71,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 
 ## Kafka clients
 
+- [order-without-idempotence](design/order-without-idempotence.md): which batches a change of node must refuse.
 - [kafka-produce-path](design/kafka-produce-path.md): overlapping commits with ordered responses.
 - [producer-sequences](design/producer-sequences.md): when a partition reports a sequence error.
 - [kafka-refusal-order](design/kafka-refusal-order.md): refusing the successors of a refused batch.
@@ -85,6 +89,10 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 
 ## Control plane and operations
 
+- [capacity-model](design/capacity-model.md): one model of disk space for every plan.
+- [mirror-completeness](design/mirror-completeness.md): what the mirror's exit status and a promotion prove.
+- [unsafe-defaults](design/unsafe-defaults.md): inputs and defaults that lost records or widened rights.
+- [topic-state](design/topic-state.md): declared fields for the state of a topic.
 - [control-fan-out](design/control-fan-out.md): one control primary for 1,000 nodes.
 - [large-clusters](design/large-clusters.md): dedicated control nodes, growth that keeps peers few, and rehearsals with librdkafka.
 - [placement](design/placement.md): placing replicas on a ring.
@@ -98,6 +106,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 
 ## Upgrades
 
+- [support-window](design/support-window.md): which releases may run side by side.
 - [process-takeover](design/process-takeover.md): replacing a process under its clients.
 - [paced-rolls](design/paced-rolls.md): rolls with thousands of partitions, and fetch sessions.
 - [roll-traces](measurements/roll-traces.md): the causes of a roll's stalls, and librdkafka's share.
@@ -117,6 +126,8 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 
 ## Testing
 
+- [deterministic-gate](design/deterministic-gate.md): idle nodes, strict expected failures and ported scenarios.
+- [restored-tests](design/restored-tests.md): tests that had been weakened.
 - [whole-node-simulation](design/whole-node-simulation.md): what the simulator checks, and how it aims its faults.
 - [regression-scenarios](design/regression-scenarios.md): scripts instead of regression seeds.
 - [independent-check](measurements/independent-check.md): the fault tests, the defects that they found, and their soaks.
