@@ -53,10 +53,13 @@ is `SegmentRetention`.
 
 Below format 8 the sender clears the code, and the receiver derives it in `format/failure_codes.cpp`. The frame's version selects that,
 and not an empty code, so at format 8 a message that happens to end in "is damaged" means nothing. Until format 7 leaves the support
-window, the matched messages must keep their text. The protocol's tests check that for every wait reason that they reach.
+window, the matched messages must keep their text. The protocol's tests compare code and text after each timed run.
 
 Whether a fatal error fails one disk or stops the node depended on whether its message contained the disk's path. It now depends on its
 source: the store, the segments and the disk's refusals have the cause `kStoredFile`.
+
+One match remains: `vrlog mirror` finds the topic that it abandons by its name in the error's message. That needs a value beside the
+error and not a code, at about 20 places that create one, and some of those errors come from the target cluster.
 
 ## Checks
 
