@@ -39,9 +39,11 @@ Result<> check_mirror_lag(const control::Topic& topic, const kafka::OffsetsRespo
         is_transient,
         fmt::format("it lacked {} records at the mirror's last comparison", missing_count));
   }
-  if (is_source_growing)
+  if (is_source_growing) {
     return make_refusal(is_transient,
-                        "the source still got records at the mirror's last comparison");
+                        "the source still got records at the mirror's last comparison, or the "
+                        "mirror had just connected");
+  }
   if (!is_overdue) return {};
   return make_refusal(false, "the following mirror has stopped, or does not reach the source");
 }

@@ -52,6 +52,7 @@ Result<CopyPositions> ProgressTracker::find_copy_positions(const TopicSizes& top
   if (!resumed && resumed.error().code == ErrorCode::kFailedPrecondition)
     resumed = resume_partitions(topics, /*uses_source_progress=*/true);
   progress_ = TRY(std::move(resumed));
+  first_interval_end_time_ = std::chrono::steady_clock::now() + context_.options.sync_interval;
   CopyPositions positions;
   OffsetMap target_ends;
   for (auto& [id, progress] : progress_) {
@@ -353,6 +354,7 @@ node::MirrorLag ProgressTracker::measure_lag(const PartitionId& id, std::int64_t
                       .is_source_growing = source_ends_.at(id) != previous_source_end,
                       .promotion_count = context_.promotion_counts.at(id.topic).value_or(0)};
   if (context_.options.should_follow) {
+    lag.is_source_growing |= std::chrono::steady_clock::now() < first_interval_end_time_;
     lag.expiry_time = std::chrono::floor<std::chrono::milliseconds>(
         std::chrono::system_clock::now() + context_.options.sync_interval + kMaxSyncDuration);
   }

@@ -76,6 +76,9 @@ class ProgressTracker {
   RetentionKeysByTopic followed_retention_keys_;
   // Until then, a topic ID is fetched only if it is needed.
   MonotonicTime topic_id_refresh_time_;
+  // Until then, the comparisons of a following mirror span less than --sync-interval, so an
+  // unchanged source end does not show that the producers have stopped.
+  MonotonicTime first_interval_end_time_;
 };
 
 }  // namespace vrlog::cli

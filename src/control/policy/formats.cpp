@@ -1,6 +1,8 @@
 #include "control/policy/formats.h"
 
 #include "base/log.h"
+#include "base/user_names.h"
+#include "control/cluster_settings.h"
 #include "control/metadata_format.h"
 #include "control/policy/delta_parts.h"
 #include "control/text.h"
@@ -108,6 +110,17 @@ std::string find_finalize_delay(const ClusterView& view, const std::set<TopicId>
   });
 }
 
+// Whether a revert to version allows a rollback to a release that ignores the restriction of
+// clients without SASL, while a grant closes some resource to them.
+bool drops_anonymous_restriction(const ClusterMetadata& metadata, FormatVersion version) {
+  return has_feature(metadata.formats.level, Feature::kAnonymousRestriction) &&
+         !has_feature(version, Feature::kAnonymousRestriction) &&
+         is_anonymous_restricted(metadata) &&
+         std::ranges::any_of(metadata.users, [](const auto& entry) {
+           return !std::ranges::all_of(entry.second->grants, &Grant::is_denied);
+         });
+}
+
 Result<> check_revert(const ClusterView& view, FormatVersion version,
                       const std::set<TopicId>& topics) {
   for (const auto& node : view.list_nodes()) {
@@ -121,6 +134,15 @@ Result<> check_revert(const ClusterView& view, FormatVersion version,
                 "other copy, and upgrade it with one directory"
               : "");
     }
+  }
+  if (is_selected(topics, kControlTopic) &&
+      drops_anonymous_restriction(view.get_metadata(), version)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "cannot revert to format version {0}: release 1.5.0 ignores {1}=true, and "
+                      "admits clients without SASL to the resources that grants name; if every "
+                      "node requires SASL, or to accept that, run `vrlog cluster alter --config "
+                      "{1}=false`",
+                      version, kAnonymousRestrictionSetting);
   }
   std::string blocker = is_selected(topics, kControlTopic)
                             ? find_metadata_revert_blocker(view.get_metadata(), version)

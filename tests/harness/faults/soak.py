@@ -197,6 +197,9 @@ def run_soak(directory: Path, duration: float, seed: int, binaries: list[Path],
                      frontend_count=1, **settings) as cluster:
         if oldest_binary != VRLOG:
             cluster.run_dev("roll", "--binary", VRLOG, MEASURED_NODE_ID)
+        elif is_secure:
+            # Together with the user's grants, it would block each revert.
+            cluster.run_admin("cluster", "alter", "--config=acl.restrict.anonymous=false")
         create_topics(cluster, retention_seconds)
         topic_id = cluster.query_admin("topic", "describe", "permanent")["topic_id"]
         injector = FaultInjector(cluster, binaries, seed)

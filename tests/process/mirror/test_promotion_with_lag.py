@@ -79,6 +79,18 @@ def test_promotion_waits_for_a_following_mirror(kafka, log, target):
     assert read_values(target) == [(0, b"a")]
 
 
+@pytest.mark.bug(1940)
+def test_first_comparisons_of_a_following_mirror_permit_no_promotion(kafka, log, target):
+    run_mirror(kafka, target)
+    with Follower(kafka, target, sync_interval="1h") as follower:
+        # The report follows two comparisons, between which a running producer need not append.
+        follower.wait_for_report(lambda report: report["lag"] == 0)
+        message = target.run_admin("topic", "promote", TOPIC, "--timeout=1s",
+                                   expected_status=1).stderr
+        assert "had just connected" in message
+    assert_refuses_producers(target)
+
+
 def test_unreachable_source_needs_force(source, target):
     source.create_topic(TOPIC, 1, 1)
     with Follower(source, target) as follower:

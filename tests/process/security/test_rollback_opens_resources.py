@@ -1,0 +1,45 @@
+"""Release 1.5.0 ignores acl.restrict.anonymous, and a rollback must not open a closed topic."""
+
+import pytest
+
+from harness.commands import wait_until
+from harness.faults.security import set_password
+from harness.releases.release_binaries import PREVIOUS_FORMAT, PREVIOUS_RELEASE, get_newest_format
+from harness.scenarios.formats import restart_with_binary, revert_to_format
+from harness.symptoms import check_symptom
+
+TOPIC = "orders"
+
+
+def is_denied(cluster):
+    result = cluster.run_client("consume", TOPIC, expected_status=None)
+    return "TopicAuthorizationFailed" in result.stderr
+
+
+def create_restricted_topic(cluster):
+    cluster.create_topic(TOPIC, 1, 1)
+    set_password(cluster, "ann")
+    cluster.run_admin("user", "grant", "ann", "read", "--name", TOPIC)
+    wait_until(lambda: is_denied(cluster), "the denial of a client without SASL")
+
+
+@pytest.mark.bug(3940)
+def test_restriction_blocks_a_revert(start_cluster):
+    cluster = start_cluster(1)
+    create_restricted_topic(cluster)
+    result = cluster.run_admin("upgrade", "revert", expected_status=1)
+    assert "acl.restrict.anonymous=false" in result.stderr
+    assert cluster.query_admin("upgrade", "status")["format_level"] == get_newest_format()
+    cluster.run_admin("cluster", "alter", "--config=acl.restrict.anonymous=false")
+    assert cluster.query_admin("upgrade", "revert")["format_version"] == PREVIOUS_FORMAT
+
+
+@pytest.mark.bug(3941)
+@pytest.mark.known_bug(3941)
+def test_rollback_keeps_a_restriction_that_began_below_format_8(start_cluster):
+    cluster = start_cluster(1)
+    revert_to_format(cluster, PREVIOUS_FORMAT)
+    create_restricted_topic(cluster)
+    restart_with_binary(cluster, PREVIOUS_RELEASE)
+    with check_symptom():
+        assert is_denied(cluster)
