@@ -23,14 +23,14 @@ Result<> CopierPool::start_copiers(MirrorContext& context, const TargetCluster& 
 }
 
 void CopierPool::run_copier(RecordCopier& copier, const std::stop_token& stop) {
-  Result<> result = copier.copy_records(stop);
+  MirrorResult<> result = copier.copy_records(stop);
   const std::scoped_lock lock(mutex_);
   if (result_) result_ = std::move(result);
   ++finished_count_;
   has_changed_.notify_one();
 }
 
-Result<bool> CopierPool::wait_for_completion(Duration timeout) {
+MirrorResult<bool> CopierPool::wait_for_completion(Duration timeout) {
   std::unique_lock lock(mutex_);
   const bool is_complete = has_changed_.wait_for(
       lock, timeout, [this] { return !result_ || finished_count_ == copiers_.size(); });

@@ -15,7 +15,7 @@ class CopierPool {
   Result<> start_copiers(MirrorContext& context, const TargetCluster& target,
                          const CopyPositions& positions);
   // Returns whether all copiers finish within timeout, or the first error of one.
-  Result<bool> wait_for_completion(Duration timeout);
+  MirrorResult<bool> wait_for_completion(Duration timeout);
 
  private:
   void run_copier(RecordCopier& copier, const std::stop_token& stop);
@@ -25,7 +25,7 @@ class CopierPool {
   std::mutex mutex_;
   std::condition_variable has_changed_;
   std::size_t finished_count_ = 0;
-  Result<> result_;
+  MirrorResult<> result_;
   std::vector<std::jthread> threads_;
 };
 

@@ -10,8 +10,9 @@ Result<SourceCommits> GroupSynchronizer::fetch_source_commits(const TopicSizes& 
   return context_.source_groups->fetch_commits(TRY(list_groups(ids)), ids);
 }
 
-Result<> GroupSynchronizer::sync_groups(const TopicSizes& topics, const SourceCommits& commits,
-                                        const ProgressMap& progress) {
+MirrorResult<> GroupSynchronizer::sync_groups(const TopicSizes& topics,
+                                              const SourceCommits& commits,
+                                              const ProgressMap& progress) {
   ranges_ = TRY(context_.target.list_ranges(topics));
   progress_ = progress;
   // Repeating the unchanged commits keeps their groups from expiring in the target.

@@ -13,8 +13,8 @@ class GroupSynchronizer {
   Result<SourceCommits> fetch_source_commits(const TopicSizes& topics);
   // progress was verified after commits were fetched. Without --follow, it fails after copying the
   // other groups if it had to omit one.
-  Result<> sync_groups(const TopicSizes& topics, const SourceCommits& commits,
-                       const ProgressMap& progress);
+  MirrorResult<> sync_groups(const TopicSizes& topics, const SourceCommits& commits,
+                             const ProgressMap& progress);
 
  private:
   struct CopiedCommit {

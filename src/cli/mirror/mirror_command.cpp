@@ -25,37 +25,36 @@ class Mirror {
     MonotonicTime progress_time = std::chrono::steady_clock::now();
     while (!is_finished_) {
       const std::uint64_t initial_count = context_.status.get_copied_record_count();
-      Result<> result = run_session();
+      const MirrorResult<> result = run_session();
       if (result) continue;
+      const Error& error = result.error().reason;
       // The records of a promoted topic's producers look like a divergence.
-      if (result.error().code == ErrorCode::kFailedPrecondition &&
+      if (error.code == ErrorCode::kFailedPrecondition &&
           topics_.remove_promoted_topics().value_or(false))
         continue;
-      if (abandon_failed_topic(result.error())) continue;
-      context_.status.set_problem(TRY(describe_transient_error(result.error())));
+      if (abandon_failed_topic(result.error().topic, error)) continue;
+      context_.status.set_problem(TRY(describe_transient_error(error)));
       if (suspend_unavailable_topics()) continue;
       const MonotonicTime now = std::chrono::steady_clock::now();
       if (context_.status.get_copied_record_count() > initial_count) progress_time = now;
-      if (!has_followed_ && now - progress_time >= context_.options.timeout) return result;
+      if (!has_followed_ && now - progress_time >= context_.options.timeout)
+        return tl::unexpected(error);
       std::this_thread::sleep_for(200ms);
     }
     return topic_result_;
   }
 
  private:
-  // A following mirror continues without the topic that a final error names, unless it is the last.
-  bool abandon_failed_topic(const Error& error) {
+  // A following mirror continues without the topic of a final error, unless it is the last.
+  bool abandon_failed_topic(const std::string& topic, const Error& error) {
     const bool is_final = error.code == ErrorCode::kFailedPrecondition;
     const std::set<std::string>& names = topics_.get_names();
-    const auto name = std::ranges::find_if(names, [&](const std::string& other) {
-      return error.message.find(fmt::format("topic {:?}", other)) != std::string::npos;
-    });
-    if (!context_.options.should_follow || !is_final || names.size() < 2 || name == names.end())
+    if (!context_.options.should_follow || !is_final || names.size() < 2 || !names.contains(topic))
       return false;
     context_.status.print_notice(error.message + "; the other topics are still copied");
     // The lag without this topic must not be reported.
     context_.status.set_problem(error.message);
-    topics_.remove_topic(*name);
+    topics_.remove_topic(topic);
     topic_result_ = tl::unexpected(error);
     return true;
   }
@@ -101,7 +100,7 @@ class Mirror {
     return {};
   }
 
-  Result<> run_session() {
+  MirrorResult<> run_session() {
     add_known_brokers();
     TRY(create_source_client());
     const TopicSizes topics = TRY(topics_.prepare_topics());
@@ -139,7 +138,7 @@ class Mirror {
   }
 
   // Returns once the set of partitions has changed, or with an error.
-  Result<> follow_source(CopierPool& copiers, ProgressTracker& tracker, TopicSizes topics) {
+  MirrorResult<> follow_source(CopierPool& copiers, ProgressTracker& tracker, TopicSizes topics) {
     has_followed_ = true;
     const std::size_t topic_count = topics_.get_names().size();
     std::optional<TopicWatcher> watcher(std::in_place, create_prober(),
@@ -150,11 +149,12 @@ class Mirror {
         for (const std::string& name : names) topics_.get_suspended_names().erase(name);
         return {};
       }
-      const Result<bool> is_unchanged = sync_metadata(tracker, topics);
+      const MirrorResult<bool> is_unchanged = sync_metadata(tracker, topics);
       if (is_unchanged && !*is_unchanged) return {};
-      context_.status.set_problem(is_unchanged
-                                      ? describe_omitted_topics()
-                                      : TRY(describe_transient_error(is_unchanged.error())));
+      context_.status.set_problem(
+          is_unchanged ? describe_omitted_topics()
+                       : TRY(attach_topic(is_unchanged.error().topic,
+                                          describe_transient_error(is_unchanged.error().reason))));
       if (!is_unchanged && suspend_session_topics(topics))
         watcher.emplace(create_prober(), topics_.get_suspended_names());
       TRY(copiers.wait_for_completion(context_.options.sync_interval));
@@ -181,17 +181,16 @@ class Mirror {
   // Reads the settings and commits, verifies the source, and only then applies them. Returns
   // whether topics are still the partitions to copy, and none was promoted, replaced or given
   // another codec during the session.
-  Result<bool> sync_metadata(ProgressTracker& tracker, const TopicSizes& topics) {
+  MirrorResult<bool> sync_metadata(ProgressTracker& tracker, const TopicSizes& topics) {
     if (TRY(topics_.prepare_topics()) != topics || context_.promotion_counts != promotion_counts_ ||
         context_.target_topic_ids != target_topic_ids_ ||
         context_.codec_requirements != codec_requirements_)
       return false;
-    const Result<SourceCommits> commits = groups_.fetch_source_commits(topics);
+    Result<SourceCommits> commits = groups_.fetch_source_commits(topics);
     TRY(tracker.update_progress(topics));
     if (TRY(topics_.sync_topics(tracker.list_protected_limits())) != topics) return false;
-    TRY(commits.and_then([&](const SourceCommits& fetched) {
-      return groups_.sync_groups(topics, fetched, tracker.get_progress());
-    }));
+    const SourceCommits fetched = TRY(std::move(commits));
+    TRY(groups_.sync_groups(topics, fetched, tracker.get_progress()));
     return true;
   }
 

@@ -45,10 +45,10 @@ Result<> RecordCopier::start_reading() {
   return {};
 }
 
-Result<> RecordCopier::copy_records(const std::stop_token& stop) {
+MirrorResult<> RecordCopier::copy_records(const std::stop_token& stop) {
   verifier_.set_stop_token(stop);
   const auto read_chunks = [this] { return reader_->read_chunks(100ms); };
-  std::future<Result<SourceChunks>> next_chunks;
+  std::future<MirrorResult<SourceChunks>> next_chunks;
   MonotonicTime progress_time = std::chrono::steady_clock::now();
   while (!stop.stop_requested() && !is_complete()) {
     SourceChunks chunks = TRY(next_chunks.valid() ? next_chunks.get() : read_chunks());
@@ -63,7 +63,7 @@ Result<> RecordCopier::copy_records(const std::stop_token& stop) {
     if (reader_->has_backlog()) next_chunks = std::async(std::launch::async, read_chunks);
     for (const auto& [id, chunk] : chunks) {
       status_.record_source_end(id, chunk.high_watermark);
-      if (!options_.should_renumber) TRY(check_no_gap(id, chunk));
+      if (!options_.should_renumber) TRY(attach_topic(id.topic, check_no_gap(id, chunk)));
     }
     TRY(verify_chunks(chunks));
     if (chunks.size() == 1 && !options_.should_renumber)
@@ -91,7 +91,7 @@ Result<> RecordCopier::check_no_gap(const PartitionId& id, const SourceChunk& ch
                     id.describe_partition(), expected, kRenumberAdvice);
 }
 
-Result<> RecordCopier::verify_chunks(const SourceChunks& chunks) {
+MirrorResult<> RecordCopier::verify_chunks(const SourceChunks& chunks) {
   const std::map<PartitionId, RecordIdentity> anchors = anchors_.select_anchors(chunks);
   std::map<PartitionId, RecordIdentity> expected = anchors;
   std::map<std::string, std::optional<std::string>> topic_ids;
@@ -146,7 +146,7 @@ void RecordCopier::pipeline_records(const PartitionId& id, const SourceChunk& ch
   });
 }
 
-Result<> RecordCopier::append_next_records(SourceChunks& chunks) {
+MirrorResult<> RecordCopier::append_next_records(SourceChunks& chunks) {
   struct Append {
     std::size_t record_count = 0;
     std::int64_t source_end = 0;
@@ -169,9 +169,11 @@ Result<> RecordCopier::append_next_records(SourceChunks& chunks) {
         pack_records(chunk, first - chunk.records.begin(), Offset{position.target_end},
                      max_append_size_, position.compression, options_.should_renumber);
     if (kRequestOverhead + id.topic.size() + packed.batches.size() > max_request_size_) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "{}: the record at offset={} exceeds the target's max_request_size={}",
-                        id.describe_partition(), first->offset.value, max_request_size_);
+      return attach_topic(
+          id.topic,
+          make_error(ErrorCode::kFailedPrecondition,
+                     "{}: the record at offset={} exceeds the target's max_request_size={}",
+                     id.describe_partition(), first->offset.value, max_request_size_));
     }
     // The rest is for the names and headers of the request.
     if (round_size > 0 && round_size + packed.batches.size() > max_request_size_ / 4 * 3) break;
@@ -190,18 +192,18 @@ Result<> RecordCopier::append_next_records(SourceChunks& chunks) {
     } else if (result.error == protocol::kMessageTooLarge && append.record_count > 1) {
       max_append_size_ = max_size / 2;
     } else {
-      TRY(check_append_result(id, result));
+      TRY(attach_topic(id.topic, check_append_result(id, result)));
       advance_position(id, append.record_count, append.source_end);
     }
   }
   return adopt_target_ends(conflicts);
 }
 
-Result<> RecordCopier::adopt_target_ends(const std::vector<PartitionId>& ids) {
+MirrorResult<> RecordCopier::adopt_target_ends(const std::vector<PartitionId>& ids) {
   std::map<PartitionId, RecordIdentity> last_records;
   for (const PartitionId& id : ids) {
     CopyPosition& position = positions_.at(id);
-    const std::int64_t end = TRY(target_.fetch_end_offset(id));
+    const std::int64_t end = TRY(attach_topic(id.topic, target_.fetch_end_offset(id)));
     // The other append is not committed yet.
     if (end == position.target_end) continue;
     if (end < position.target_end) {
@@ -209,7 +211,8 @@ Result<> RecordCopier::adopt_target_ends(const std::vector<PartitionId>& ids) {
                         "the end of {} in the target fell from offset={} to {}",
                         id.describe_partition(), position.target_end, end);
     }
-    last_records[id] = TRY(target_.fetch_identity(id, end - 1, options_.should_renumber));
+    last_records[id] =
+        TRY(attach_topic(id.topic, target_.fetch_identity(id, end - 1, options_.should_renumber)));
     position.target_end = end;
     position.source_offset = std::max(position.source_offset, last_records[id].source_offset + 1);
   }

@@ -32,21 +32,21 @@ class RecordCopier {
 
   Result<> start_reading();
   // Returns when stop is requested or, unless the mirror follows, at the source's initial ends.
-  Result<> copy_records(const std::stop_token& stop);
+  MirrorResult<> copy_records(const std::stop_token& stop);
 
  private:
   bool is_complete() const;
   Result<> check_no_gap(const PartitionId& id, const SourceChunk& chunk) const;
   // Verifies that chunks were read from the log that was copied so far.
-  Result<> verify_chunks(const SourceChunks& chunks);
+  MirrorResult<> verify_chunks(const SourceChunks& chunks);
   // Sends the records of chunk in overlapping requests, up to the first error. A request can then
   // succeed after its predecessor was refused, which is safe only if offsets are kept.
   void pipeline_records(const PartitionId& id, const SourceChunk& chunk);
   void advance_position(const PartitionId& id, std::size_t record_count, std::int64_t source_end);
   // Sends some records of chunks, and removes the chunks that are wholly copied.
-  Result<> append_next_records(SourceChunks& chunks);
+  MirrorResult<> append_next_records(SourceChunks& chunks);
   // Continues after the records that another mirror, or a request without a response, has stored.
-  Result<> adopt_target_ends(const std::vector<PartitionId>& ids);
+  MirrorResult<> adopt_target_ends(const std::vector<PartitionId>& ids);
 
   const MirrorOptions& options_;
   MirrorStatus& status_;

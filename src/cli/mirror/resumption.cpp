@@ -22,8 +22,8 @@ tl::unexpected<Error> make_missing_proof_error(const PartitionId& id, PartitionR
                       kPositionGroup));
 }
 
-Result<> skip_to_source_starts(TargetCluster& target, const TopicSizes& topics,
-                               const OffsetMap& starts) {
+MirrorResult<> skip_to_source_starts(TargetCluster& target, const TopicSizes& topics,
+                                     const OffsetMap& starts) {
   while (true) {
     const auto ranges = TRY(target.list_ranges(topics));
     std::map<PartitionId, Buffer> batches;
@@ -38,18 +38,19 @@ Result<> skip_to_source_starts(TargetCluster& target, const TopicSizes& topics,
     for (const auto& [id, result] : TRY(target.append_records(std::move(batches)))) {
       // The partition holds records whose deletion can still be undone.
       if (result.error == protocol::kInvalidRequest)
-        return make_expiry_error(id, ranges.at(id).end, starts.at(id));
-      if (result.error != protocol::kOffsetOutOfRange) TRY(check_append_result(id, result));
+        return attach_topic(id.topic, make_expiry_error(id, ranges.at(id).end, starts.at(id)));
+      if (result.error != protocol::kOffsetOutOfRange)
+        TRY(attach_topic(id.topic, check_append_result(id, result)));
     }
   }
 }
 
 }  // namespace
 
-Result<CopyPositions> ProgressTracker::find_copy_positions(const TopicSizes& topics) {
-  Result<ProgressMap> resumed = resume_partitions(topics, /*uses_source_progress=*/false);
+MirrorResult<CopyPositions> ProgressTracker::find_copy_positions(const TopicSizes& topics) {
+  MirrorResult<ProgressMap> resumed = resume_partitions(topics, /*uses_source_progress=*/false);
   // The source's coordinators are needed only if the target has no proof of its own.
-  if (!resumed && resumed.error().code == ErrorCode::kFailedPrecondition)
+  if (!resumed && resumed.error().reason.code == ErrorCode::kFailedPrecondition)
     resumed = resume_partitions(topics, /*uses_source_progress=*/true);
   progress_ = TRY(std::move(resumed));
   first_interval_end_time_ = std::chrono::steady_clock::now() + context_.options.sync_interval;
@@ -84,7 +85,7 @@ Result<CopyPositions> ProgressTracker::find_copy_positions(const TopicSizes& top
   return positions;
 }
 
-Result<> ProgressTracker::update_progress(const TopicSizes& topics) {
+MirrorResult<> ProgressTracker::update_progress(const TopicSizes& topics) {
   std::erase_if(progress_, [&](const auto& entry) { return !topics.contains(entry.first.topic); });
   const OffsetMap previous_ends = source_ends_;
   TRY(fetch_ranges(topics));
@@ -97,7 +98,7 @@ Result<> ProgressTracker::update_progress(const TopicSizes& topics) {
                         "{}: the source starts at offset={}, beyond the copy",
                         id.describe_partition(), source_starts_.at(id));
     }
-    TRY(check_source_start(id, progress));
+    TRY(attach_topic(id.topic, check_source_start(id, progress)));
   }
   TRY(identify_topics(topics, advanced));
   progress_ = std::move(advanced);
@@ -106,7 +107,8 @@ Result<> ProgressTracker::update_progress(const TopicSizes& topics) {
         std::max(progress.source_offset, context_.status.get_position(id));
     progress.lag = measure_lag(id, position, previous_ends.at(id));
   }
-  return store_progress();
+  TRY(store_progress());
+  return {};
 }
 
 ProtectedLimits ProgressTracker::list_protected_limits() const {
@@ -124,7 +126,7 @@ ProtectedLimits ProgressTracker::list_protected_limits() const {
   return limits;
 }
 
-Result<> ProgressTracker::fetch_ranges(const TopicSizes& topics) {
+MirrorResult<> ProgressTracker::fetch_ranges(const TopicSizes& topics) {
   const std::vector<PartitionId> ids = list_partitions(topics);
   source_starts_ = TRY(context_.source->list_offsets(ids, RD_KAFKA_OFFSET_BEGINNING));
   target_ranges_ = TRY(context_.target.list_ranges(topics));
@@ -134,8 +136,8 @@ Result<> ProgressTracker::fetch_ranges(const TopicSizes& topics) {
   return {};
 }
 
-Result<ProgressMap> ProgressTracker::resume_partitions(const TopicSizes& topics,
-                                                       bool uses_source_progress) {
+MirrorResult<ProgressMap> ProgressTracker::resume_partitions(const TopicSizes& topics,
+                                                             bool uses_source_progress) {
   // A mirror may be storing its progress, so the ranges are read after it.
   const ProgressMap stored = decode_progress(TRY(context_.target.fetch_commits(kPositionGroup)));
   TRY(fetch_ranges(topics));
@@ -151,7 +153,7 @@ Result<ProgressMap> ProgressTracker::resume_partitions(const TopicSizes& topics,
   for (const auto& [id, progress] : stored) {
     if (!target_ranges_.contains(id) ||
         progress.source_cluster_id.value_or(cluster_id) != cluster_id ||
-        !TRY(is_current(id, progress)))
+        !TRY(attach_topic(id.topic, is_current(id, progress))))
       continue;
     resumed.emplace(id, progress);
     // Without a promotion_count, the keys may precede a promotion.
@@ -160,30 +162,33 @@ Result<ProgressMap> ProgressTracker::resume_partitions(const TopicSizes& topics,
       followed_retention_keys_.at(id.topic).merge(std::set(*progress.followed_retention_keys));
   }
   for (const auto& [id, range] : target_ranges_) {
-    if (!resumed.contains(id)) resumed.emplace(id, TRY(create_progress(id)));
+    if (!resumed.contains(id))
+      resumed.emplace(id, TRY(attach_topic(id.topic, create_progress(id))));
     if (context_.options.should_renumber) continue;
     CopyProgress& progress = resumed.at(id);
     if (progress.is_renumbered(range.end - 1) || progress.source_offset != progress.target_end) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "{} was copied with --renumber, and needs that option from then on",
-                        id.describe_partition());
+      return attach_topic(
+          id.topic, make_error(ErrorCode::kFailedPrecondition,
+                               "{} was copied with --renumber, and needs that option from then on",
+                               id.describe_partition()));
     }
     progress.first_renumbered_offset.reset();
   }
   resumed = TRY(advance_progress(std::move(resumed)));
   for (const auto& [id, progress] : resumed) {
     if (progress.target_end < target_ranges_.at(id).end) {
-      return make_missing_proof_error(id, target_ranges_.at(id));
+      return attach_topic(id.topic, make_missing_proof_error(id, target_ranges_.at(id)));
     }
     if (!context_.options.should_renumber && progress.source_offset < source_starts_.at(id))
-      return make_expiry_error(id, progress.source_offset, source_starts_.at(id));
-    TRY(check_source_start(id, progress));
+      return attach_topic(id.topic,
+                          make_expiry_error(id, progress.source_offset, source_starts_.at(id)));
+    TRY(attach_topic(id.topic, check_source_start(id, progress)));
   }
   TRY(identify_topics(topics, resumed));
   return resumed;
 }
 
-Result<ProgressMap> ProgressTracker::fetch_source_progress() {
+MirrorResult<ProgressMap> ProgressTracker::fetch_source_progress() {
   std::vector<PartitionId> ids;
   ids.reserve(target_ranges_.size());
   for (const auto& [id, range] : target_ranges_) ids.push_back(id);
@@ -199,7 +204,7 @@ Result<ProgressMap> ProgressTracker::fetch_source_progress() {
     const PartitionRange range = target_ranges_.at(id);
     if (progress.source_cluster_id != cluster_id || progress.target_end != range.end ||
         progress.is_renumbered(range.end - 1) || progress.source_offset != range.end ||
-        !TRY(is_current(id, progress))) {
+        !TRY(attach_topic(id.topic, is_current(id, progress)))) {
       continue;
     }
     reversed[id] = progress;
@@ -249,26 +254,27 @@ Result<CopyProgress> ProgressTracker::create_progress(const PartitionId& id) con
   return make_missing_proof_error(id, target_ranges_.at(id));
 }
 
-Result<ProgressMap> ProgressTracker::advance_progress(ProgressMap progress) {
+MirrorResult<ProgressMap> ProgressTracker::advance_progress(ProgressMap progress) {
   ProgressMap candidates;
   for (auto [id, entry] : progress) {
     const auto [start, end] = target_ranges_.at(id);
     if (end > entry.target_end && (start < end || !entry.is_renumbered(end - 1))) {
       entry.anchor.reset();
       if (start < end)
-        entry.anchor =
-            TRY(context_.target.fetch_identity(id, end - 1, entry.is_renumbered(end - 1)));
+        entry.anchor = TRY(attach_topic(
+            id.topic, context_.target.fetch_identity(id, end - 1, entry.is_renumbered(end - 1))));
       entry.target_end = end;
       entry.source_offset = entry.anchor ? entry.anchor->source_offset + 1 : end;
       candidates[id] = entry;
     }
-    TRY(check_source_end(id, entry.source_offset, source_ends_.at(id)));
+    TRY(attach_topic(id.topic, check_source_end(id, entry.source_offset, source_ends_.at(id))));
   }
   const std::set<PartitionId> compared_ids = TRY(verify_anchors(candidates));
   identified_ids_ = TRY(verify_anchors(progress));
   identified_ids_.insert(compared_ids.begin(), compared_ids.end());
   for (const auto& [id, candidate] : candidates) {
-    if (compared_ids.contains(id) || TRY(is_copied_end(id, candidate))) progress[id] = candidate;
+    if (compared_ids.contains(id) || TRY(attach_topic(id.topic, is_copied_end(id, candidate))))
+      progress[id] = candidate;
   }
   return progress;
 }
@@ -283,7 +289,7 @@ Result<bool> ProgressTracker::is_copied_end(const PartitionId& id, const CopyPro
          TRY(context_.target.fetch_identity(id, offset, /*is_renumbered=*/false));
 }
 
-Result<std::set<PartitionId>> ProgressTracker::verify_anchors(const ProgressMap& progress) {
+MirrorResult<std::set<PartitionId>> ProgressTracker::verify_anchors(const ProgressMap& progress) {
   std::map<PartitionId, RecordIdentity> anchors;
   for (const auto& [id, entry] : progress) {
     if (entry.anchor) anchors[id] = *entry.anchor;
@@ -294,7 +300,7 @@ Result<std::set<PartitionId>> ProgressTracker::verify_anchors(const ProgressMap&
   return compared_ids;
 }
 
-Result<> ProgressTracker::identify_topics(const TopicSizes& topics, ProgressMap& progress) {
+MirrorResult<> ProgressTracker::identify_topics(const TopicSizes& topics, ProgressMap& progress) {
   const MonotonicTime now = std::chrono::steady_clock::now();
   const bool is_refresh_due = now >= topic_id_refresh_time_;
   for (const auto& [topic, partition_count] : topics) {
@@ -303,7 +309,8 @@ Result<> ProgressTracker::identify_topics(const TopicSizes& topics, ProgressMap&
     if (is_identified && !is_refresh_due) continue;
     const Result<std::string> topic_id = context_.source->fetch_topic_id(topic);
     for (const PartitionId& id : list_partitions({{topic, partition_count}})) {
-      if (!is_identified) TRY(check_topic_id(id, topic_id, progress.at(id)));
+      if (!is_identified)
+        TRY(attach_topic(id.topic, check_topic_id(id, topic_id, progress.at(id))));
       if (topic_id) progress.at(id).source_topic_id = *topic_id;
     }
   }

@@ -29,32 +29,32 @@ class ProgressTracker {
   explicit ProgressTracker(MirrorContext& context) : context_(context) {}
 
   // For the start of a session. Also moves each new partition of the target to the source's start.
-  Result<CopyPositions> find_copy_positions(const TopicSizes& topics);
+  MirrorResult<CopyPositions> find_copy_positions(const TopicSizes& topics);
   // Repeats the proof, for all or some topics of the last call. Copiers may be running.
-  Result<> update_progress(const TopicSizes& topics);
+  MirrorResult<> update_progress(const TopicSizes& topics);
   const ProgressMap& get_progress() const { return progress_; }
   ProtectedLimits list_protected_limits() const;
 
  private:
-  Result<> fetch_ranges(const TopicSizes& topics);
+  MirrorResult<> fetch_ranges(const TopicSizes& topics);
   // With uses_source_progress, a source that was itself copied from the target can be the proof.
-  Result<ProgressMap> resume_partitions(const TopicSizes& topics, bool uses_source_progress);
+  MirrorResult<ProgressMap> resume_partitions(const TopicSizes& topics, bool uses_source_progress);
   // Returns the progress of the partitions that the source copied from the target, up to their
   // current ends, as seen from the target.
-  Result<ProgressMap> fetch_source_progress();
+  MirrorResult<ProgressMap> fetch_source_progress();
   // Returns whether only mirrors have changed the partition since progress was stored.
   Result<bool> is_current(const PartitionId& id, const CopyProgress& progress);
   // For a partition without a current progress.
   Result<CopyProgress> create_progress(const PartitionId& id) const;
   // Moves progress to each end of the target that is known to follow a copied record, and compares
   // its old and new anchors with the source.
-  Result<ProgressMap> advance_progress(ProgressMap progress);
+  MirrorResult<ProgressMap> advance_progress(ProgressMap progress);
   // For a progress whose last record cannot be compared. Returns whether a mirror appended it.
   Result<bool> is_copied_end(const PartitionId& id, const CopyProgress& progress);
-  Result<std::set<PartitionId>> verify_anchors(const ProgressMap& progress);
+  MirrorResult<std::set<PartitionId>> verify_anchors(const ProgressMap& progress);
   // Follows advance_progress. Requires a compared record or the stored ID of each topic, and
   // updates that ID.
-  Result<> identify_topics(const TopicSizes& topics, ProgressMap& progress);
+  MirrorResult<> identify_topics(const TopicSizes& topics, ProgressMap& progress);
   // For a partition of a topic of which no record was compared. topic_id is the source's answer.
   Result<> check_topic_id(const PartitionId& id, const Result<std::string>& topic_id,
                           CopyProgress& progress) const;

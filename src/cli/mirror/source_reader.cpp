@@ -85,7 +85,7 @@ void SourceReader::stop_partition(const PartitionId& id) {
   positions_.erase(id);
 }
 
-Result<SourceChunks> SourceReader::read_chunks(Duration timeout) {
+MirrorResult<SourceChunks> SourceReader::read_chunks(Duration timeout) {
   arena_index_ ^= 1U;
   arenas_[arena_index_].release();
   byte_count_ = 0;
@@ -140,7 +140,8 @@ void SourceReader::handle_message(const rd_kafka_message_t& message) {
   };
   const bool is_end = message.err == RD_KAFKA_RESP_ERR__PARTITION_EOF;
   if (message.err != RD_KAFKA_RESP_ERR_NO_ERROR && !is_end) {
-    result_ = client_->check_error(message.err, get_id().describe_partition());
+    result_ = attach_topic(get_id().topic,
+                           client_->check_error(message.err, get_id().describe_partition()));
     return;
   }
   if (last_partition_ != std::pair(message.rkt, message.partition)) {
@@ -163,7 +164,8 @@ void SourceReader::handle_message(const rd_kafka_message_t& message) {
   const rd_kafka_resp_err_t error = rdkafka::rd_kafka_message_headers(&message, &headers);
   if (error == RD_KAFKA_RESP_ERR__NOENT) return;
   if (error != RD_KAFKA_RESP_ERR_NO_ERROR) {
-    result_ = client_->check_error(error, "headers in " + get_id().describe_partition());
+    result_ = attach_topic(
+        get_id().topic, client_->check_error(error, "headers in " + get_id().describe_partition()));
     return;
   }
   const char* name = nullptr;
@@ -177,11 +179,12 @@ void SourceReader::handle_message(const rd_kafka_message_t& message) {
                                                     &partition::RecordHeader::key);
     if (rdkafka::rd_kafka_header_get(headers, equal_key_count - 1, name, &value, &size) !=
         RD_KAFKA_RESP_ERR_NO_ERROR) {
-      result_ =
+      result_ = attach_topic(
+          get_id().topic,
           make_error(ErrorCode::kFailedPrecondition,
                      "{}: the record at offset={} cannot be copied, because librdkafka cannot "
                      "read a header key that contains U+0000",
-                     get_id().describe_partition(), message.offset);
+                     get_id().describe_partition(), message.offset));
       return;
     }
   }

@@ -2,6 +2,7 @@
 
 #include <memory_resource>
 
+#include "cli/mirror/mirror_error.h"
 #include "cli/mirror/source_client.h"
 #include "partition/record_batch.h"
 
@@ -40,7 +41,7 @@ class SourceReader {
   void stop_partition(const PartitionId& id);
   // Waits up to timeout for any partition. The records' bytes stay valid during the next call.
   // Discard the reader after an error, because librdkafka may have skipped records.
-  Result<SourceChunks> read_chunks(Duration timeout);
+  MirrorResult<SourceChunks> read_chunks(Duration timeout);
   // Whether the last call read enough that the next one should overlap the append.
   bool has_backlog() const { return byte_count_ >= std::size_t{512} << 10U; }
 
@@ -79,7 +80,7 @@ class SourceReader {
   std::size_t arena_index_ = 0;
   std::size_t byte_count_ = 0;
   SourceChunks chunks_;
-  Result<> result_;
+  MirrorResult<> result_;
   std::pair<rd_kafka_topic_t*, std::int32_t> last_partition_;
   SourceChunk* last_chunk_ = nullptr;
 };

@@ -28,7 +28,7 @@ Result<SourceVerifier> SourceVerifier::create_verifier(const MirrorOptions& opti
   return verifier;
 }
 
-Result<std::set<PartitionId>> SourceVerifier::verify_records(
+MirrorResult<std::set<PartitionId>> SourceVerifier::verify_records(
     std::map<PartitionId, RecordIdentity> expected) {
   constexpr Duration kRangeCheckInterval = 1s;
   std::set<PartitionId> compared_ids;
@@ -40,7 +40,8 @@ Result<std::set<PartitionId>> SourceVerifier::verify_records(
     for (const auto& [id, chunk] : TRY(reader_->read_chunks(100ms))) {
       // The high watermark of a new Kafka leader can be below the record for a moment.
       if (chunk.end_offset <= expected.at(id).source_offset) continue;
-      if (TRY(compare_record(id, expected.at(id), chunk))) compared_ids.insert(id);
+      if (TRY(attach_topic(id.topic, compare_record(id, expected.at(id), chunk))))
+        compared_ids.insert(id);
       reader_->stop_partition(id);
       expected.erase(id);
       progress_time = std::chrono::steady_clock::now();
@@ -66,12 +67,12 @@ Result<OffsetMap> SourceVerifier::list_offsets(
   return client_->list_offsets(ids, position);
 }
 
-Result<> SourceVerifier::check_ranges(std::map<PartitionId, RecordIdentity>& expected) {
+MirrorResult<> SourceVerifier::check_ranges(std::map<PartitionId, RecordIdentity>& expected) {
   if (expected.empty()) return {};
   const OffsetMap starts = TRY(list_offsets(expected, RD_KAFKA_OFFSET_BEGINNING));
   for (const auto& [id, end] : TRY(list_offsets(expected, RD_KAFKA_OFFSET_END))) {
     const std::int64_t offset = expected.at(id).source_offset;
-    TRY(check_source_end(id, offset + 1, end));
+    TRY(attach_topic(id.topic, check_source_end(id, offset + 1, end)));
     if (offset < starts.at(id)) expected.erase(id);
   }
   return {};

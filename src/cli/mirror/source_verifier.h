@@ -22,7 +22,8 @@ class SourceVerifier {
   // Returns the partitions whose record it has compared. A record that retention has removed is no
   // error, nor is one that compaction has removed if the mirror renumbers. Discard the verifier
   // after an error.
-  Result<std::set<PartitionId>> verify_records(std::map<PartitionId, RecordIdentity> expected);
+  MirrorResult<std::set<PartitionId>> verify_records(
+      std::map<PartitionId, RecordIdentity> expected);
   Result<std::string> fetch_topic_id(const std::string& topic) {
     return client_->fetch_topic_id(topic);
   }
@@ -33,7 +34,7 @@ class SourceVerifier {
   Result<OffsetMap> list_offsets(const std::map<PartitionId, RecordIdentity>& expected,
                                  std::int64_t position);
   // Removes the records below the source's start from expected, and fails for one beyond its end.
-  Result<> check_ranges(std::map<PartitionId, RecordIdentity>& expected);
+  MirrorResult<> check_ranges(std::map<PartitionId, RecordIdentity>& expected);
   // Returns whether chunk has a record to compare.
   Result<bool> compare_record(const PartitionId& id, RecordIdentity expected,
                               const SourceChunk& chunk) const;

@@ -46,15 +46,18 @@ Result<std::string> TargetCluster::fetch_cluster_id() {
   return cluster_id;
 }
 
-Result<std::map<PartitionId, PartitionRange>> TargetCluster::list_ranges(const TopicSizes& topics) {
+MirrorResult<std::map<PartitionId, PartitionRange>> TargetCluster::list_ranges(
+    const TopicSizes& topics) {
   std::map<PartitionId, PartitionRange> ranges;
   for (const auto& [topic, partition_count] : topics) {
-    TRY(client_.run_with_retries([&]() -> Result<> {
+    TRY(attach_topic(topic, client_.run_with_retries([&]() -> Result<> {
       if (TRY(client_.get_partition_count(topic)) >= partition_count) return {};
       return make_error(ErrorCode::kUnavailable, "topic {:?} lacks its new partitions", topic);
-    }));
-    const PartitionOffsets starts = TRY(client_.list_offsets(topic, protocol::kEarliestTimestamp));
-    const PartitionOffsets ends = TRY(client_.list_offsets(topic, protocol::kLatestTimestamp));
+    })));
+    const PartitionOffsets starts =
+        TRY(attach_topic(topic, client_.list_offsets(topic, protocol::kEarliestTimestamp)));
+    const PartitionOffsets ends =
+        TRY(attach_topic(topic, client_.list_offsets(topic, protocol::kLatestTimestamp)));
     if (std::cmp_less(std::min(starts.size(), ends.size()), partition_count))
       return make_error(ErrorCode::kUnavailable, "a node has stale metadata of topic {:?}", topic);
     for (std::int32_t index = 0; index < partition_count; ++index)
@@ -91,16 +94,20 @@ Result<RecordIdentity> TargetCluster::fetch_identity(const PartitionId& id, std:
                     id.describe_partition(), offset);
 }
 
-Result<TargetCluster::AppendResults> TargetCluster::append_records(
+MirrorResult<TargetCluster::AppendResults> TargetCluster::append_records(
     std::map<PartitionId, Buffer> records) {
   AppendResults results;
-  TRY(client_.run_with_retries([&]() -> Result<> {
+  // Empty unless the last attempt ended at the search for a leader.
+  std::string failed_topic;
+  Result<> sent = client_.run_with_retries([&]() -> Result<> {
     std::map<io::Address, protocol::ProduceRequest> requests;
     for (const auto& [id, batches] : records) {
+      failed_topic = id.topic;
       auto& topics = requests[TRY(client_.find_leader(id.topic, id.index))].topics;
       if (topics.empty() || topics.back().name != id.topic) topics.push_back({.name = id.topic});
       topics.back().partitions.push_back({id.index, batches});
     }
+    failed_topic.clear();
     Result<> attempt;
     TRY(client_.call_brokers(
         requests, [&](const std::string& topic, const auto& result) -> Result<> {
@@ -114,7 +121,8 @@ Result<TargetCluster::AppendResults> TargetCluster::append_records(
           return {};
         }));
     return attempt;
-  }));
+  });
+  TRY(attach_topic(failed_topic, std::move(sent)));
   return results;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cli/kafka/client.h"
+#include "cli/mirror/mirror_error.h"
 #include "cli/mirror/partition_id.h"
 #include "cli/mirror/record_identity.h"
 #include "kafka/protocol/group_offsets.h"
@@ -27,7 +28,7 @@ class TargetCluster {
   static Result<TargetCluster> create_client(const Arguments& arguments);
 
   Result<std::string> fetch_cluster_id();
-  Result<std::map<PartitionId, PartitionRange>> list_ranges(const TopicSizes& topics);
+  MirrorResult<std::map<PartitionId, PartitionRange>> list_ranges(const TopicSizes& topics);
   Result<std::uint64_t> fetch_max_request_size(const std::set<std::string>& topics) {
     return client_.fetch_max_request_size(topics);
   }
@@ -38,7 +39,7 @@ class TargetCluster {
   Result<RecordIdentity> fetch_identity(const PartitionId& id, std::int64_t offset,
                                         bool is_renumbered);
   // Sends mirrored records (partition/mirrored_batches.h). No result has a retriable error.
-  Result<AppendResults> append_records(std::map<PartitionId, Buffer> records);
+  MirrorResult<AppendResults> append_records(std::map<PartitionId, Buffer> records);
 
   // Appends the results of pack_next until it returns no bytes, with several in flight. Calls
   // on_appended for each in order. It makes no retry, and stops at the first error.

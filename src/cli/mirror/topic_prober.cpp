@@ -37,7 +37,9 @@ std::set<std::string> TopicProber::find_unavailable_topics(const std::set<std::s
     };
     if (has_transient_error(partition_count.and_then(list_ends)) ||
         (target_sizes_.contains(name) &&
-         has_transient_error(target_.list_ranges({{name, target_sizes_.at(name)}}))))
+         has_transient_error(
+             target_.list_ranges({{name, target_sizes_.at(name)}})
+                 .map_error([](const MirrorError& error) { return error.reason; }))))
       unavailable_names.insert(name);
   }
   return unavailable_names;

@@ -27,7 +27,7 @@ bool has_lower_limit(const Properties& settings, const std::string& key, const J
 
 }  // namespace
 
-Result<TopicSizes> TopicSynchronizer::prepare_topics() {
+MirrorResult<TopicSizes> TopicSynchronizer::prepare_topics() {
   std::map<std::string, Json> targets = TRY(list_targets());
   // No topic is created unless the source can serve all of them.
   source_sizes_.clear();
@@ -40,13 +40,14 @@ Result<TopicSizes> TopicSynchronizer::prepare_topics() {
   for (const std::string& name : names_) {
     if (suspended_names_.contains(name)) continue;
     source_sizes_[name] = TRY(context_.source->fetch_partition_count(name));
-    source_settings_[name] = TRY(fetch_settings(name));
+    source_settings_[name] = TRY(attach_topic(name, fetch_settings(name)));
   }
   if (known_targets_.empty()) TRY(check_cluster_ids());
   TopicSizes target_sizes;
   for (const auto& [name, partition_count] : source_sizes_) {
     if (!targets.contains(name))
-      targets[name] = TRY(create_target(name, partition_count, source_settings_.at(name)));
+      targets[name] =
+          TRY(attach_topic(name, create_target(name, partition_count, source_settings_.at(name))));
     const Json& target = targets.at(name);
     if (target.value("mirror_state", "") != "target") TRY(adopt_topic(target));
     known_targets_[name] = target.at("partition_count");
@@ -67,11 +68,12 @@ Result<TopicSizes> TopicSynchronizer::prepare_topics() {
     }
     target_sizes[name] = target.at("partition_count");
     if (target_sizes.at(name) <= partition_count) continue;
-    return make_error(
-        ErrorCode::kFailedPrecondition,
-        "topic {:?} has partition_count={} in the source and {} in the target: it was "
-        "recreated, or is another topic",
-        name, partition_count, target_sizes.at(name));
+    return attach_topic(
+        name,
+        make_error(ErrorCode::kFailedPrecondition,
+                   "topic {:?} has partition_count={} in the source and {} in the target: it was "
+                   "recreated, or is another topic",
+                   name, partition_count, target_sizes.at(name)));
   }
   return target_sizes;
 }
@@ -221,16 +223,17 @@ Result<Json> TopicSynchronizer::create_target(const std::string& name, std::int3
   return topic;
 }
 
-Result<> TopicSynchronizer::adopt_topic(const Json& topic) {
+MirrorResult<> TopicSynchronizer::adopt_topic(const Json& topic) {
   const std::string name = topic.at("name");
   const TopicSizes sizes{{name, topic.at("partition_count").get<std::int32_t>()}};
   for (const auto& [id, range] : TRY(context_.target.list_ranges(sizes))) {
     if (range.end == 0) continue;
-    return make_error(
-        ErrorCode::kFailedPrecondition,
-        "topic {:?} of the target is in use and is not a mirror target; delete it, or "
-        "run `vrlog topic demote {}` if the source continues its records",
-        name, name);
+    return attach_topic(
+        name,
+        make_error(ErrorCode::kFailedPrecondition,
+                   "topic {:?} of the target is in use and is not a mirror target; delete it, or "
+                   "run `vrlog topic demote {}` if the source continues its records",
+                   name, name));
   }
   TRY(context_.admin.call_operation("topic.demote", {{"name", name}}));
   return {};

@@ -11,7 +11,7 @@ class TopicSynchronizer {
 
   // Reads the source's topics, and creates those that the target lacks. Returns the target's sizes
   // of the topics that are still to be copied, which excludes the promoted ones.
-  Result<TopicSizes> prepare_topics();
+  MirrorResult<TopicSizes> prepare_topics();
   // Applies what prepare_topics has read, so the source must be verified between the two calls.
   // Returns the resulting sizes of the topics that are still targets.
   Result<TopicSizes> sync_topics(const ProtectedLimits& protected_limits);
@@ -41,7 +41,7 @@ class TopicSynchronizer {
   Result<Json> create_target(const std::string& name, std::int32_t partition_count,
                              Properties settings);
   // Makes a topic that has never held a record a mirror target.
-  Result<> adopt_topic(const Json& topic);
+  MirrorResult<> adopt_topic(const Json& topic);
   Result<> alter_target(const Json& topic, std::int32_t partition_count, Properties settings);
 
   MirrorContext& context_;

@@ -3,7 +3,8 @@
 import pytest
 
 from harness.commands import wait_until
-from harness.mirroring import TOPIC, Follower, run_mirror
+from harness.mirroring import TOPIC, Follower, read_values, run_mirror
+from harness.mock_kafka import MockLog
 
 pytestmark = pytest.mark.bug(420)
 
@@ -67,3 +68,22 @@ def test_unavailable_topic_of_target(start_cluster):
         follower.wait_for_report(lambda report: report["problem"])
         source.produce_lines(TOPIC, ["last"])
         check_resumption(follower, target, target)
+
+
+@pytest.mark.parametrize("failed_topic", ["event", "events.eu"])
+@pytest.mark.parametrize("failure", ["has a gap", "is in use", "partition_count"])
+def test_failed_topic_with_an_overlapping_name(kafka, target, failed_topic, failure):
+    kafka.topics[TOPIC] = [log := MockLog()]
+    kafka.topics[failed_topic] = [failed_log := MockLog()]
+    failed_log.append_values([b"a", b"b"], offset_step=2 if failure == "has a gap" else 1)
+    if failure == "is in use":
+        target.create_topic(failed_topic, 1, 1)
+        target.produce_lines(failed_topic, ["own"])
+    elif failure == "partition_count":
+        target.create_topic(failed_topic, 2, 1)
+    with Follower(kafka, target, f"--topic={failed_topic}") as follower:
+        follower.wait_for_report(lambda report: failure in (report["problem"] or ""))
+        log.append_values([b"new"])
+        wait_until(lambda: read_values(target) == [(0, b"new")], "the copy of the other topic")
+        target.run_admin("topic", "promote", TOPIC)
+        assert f'topic "{failed_topic}"' in follower.wait_for_exit(1)
