@@ -1,5 +1,7 @@
 """The copy of a topic retains and accepts what its source does."""
 
+import random
+
 import confluent_kafka
 import pytest
 from kafka.protocol.fetch import FetchRequest
@@ -7,9 +9,11 @@ from kafka.protocol.fetch import FetchRequest
 from harness.commands import wait_until
 from harness.mirroring import TOPIC, Follower, get_refusal, make_lines, run_mirror
 from harness.mock_kafka import MockLog
+from harness.symptoms import check_symptom
 
 CODECS = ["none", "gzip", "snappy", "lz4", "zstd"]
 ATTRIBUTES_POSITION = 22
+RECORD_COUNT_SLICE = slice(57, 61)
 LIMIT = {"retention.bytes": "4MiB"}
 
 
@@ -17,10 +21,14 @@ def get_settings(cluster):
     return cluster.query_admin("topic", "describe", TOPIC)["effective_config"]
 
 
-def read_codec(client, offset):
+def read_batch(client, offset):
     response = client.call_api(FetchRequest[10](-1, 0, 1, 1, 0, 0, -1,
                                                 [(TOPIC, [(0, -1, offset, -1, 1)])], []))
-    batch = response.topics[0][1][0][-1]
+    return response.topics[0][1][0][-1]
+
+
+def read_codec(client, offset):
+    batch = read_batch(client, offset)
     return CODECS[batch[ATTRIBUTES_POSITION] & 7] if batch else None
 
 
@@ -67,6 +75,40 @@ def test_following_mirror_compresses_once_the_source_gets_a_limit(source, target
         source.produce_lines(TOPIC, make_lines("value", 100))
         client = connect_client(target, 1)
         assert wait_until(lambda: read_codec(client, 0), "the copy") == "gzip"
+
+
+def produce_repetitive_records(source):
+    """Returns their count. They fit retention.bytes only in batches of many records."""
+    source.create_topic(TOPIC, 1, 1, {"retention.bytes": "1MiB", "segment.bytes": "1MiB"})
+    producer = confluent_kafka.Producer({"bootstrap.servers": source.bootstrap,
+                                         "compression.type": "zstd", "linger.ms": 5000})
+    for _ in range(record_count := 100):
+        producer.produce(TOPIC, random.Random(1).randbytes(40_000).hex())
+    assert producer.flush(60) == 0
+    return record_count
+
+
+@pytest.mark.bug(1941)
+def test_higher_limit_keeps_a_larger_copy(source, target):
+    record_count = produce_repetitive_records(source)
+    run_mirror(source, target, "--config=retention.bytes=16MiB")
+    assert len(target.consume_lines(TOPIC)) == record_count
+
+
+@pytest.mark.bug(1941)
+@pytest.mark.known_bug(1941)
+def test_copy_of_large_compressed_batches_is_complete(source, target, connect_client):
+    def is_retention_settled():
+        batch = read_batch(client, 0)
+        return not batch or int.from_bytes(batch[RECORD_COUNT_SLICE], "big") > 1
+
+    record_count = produce_repetitive_records(source)
+    run_mirror(source, target)
+    client = connect_client(target, 1)
+    wait_until(is_retention_settled, "retention to delete a copy with one record in each batch")
+    assert len(source.consume_lines(TOPIC)) == record_count
+    with check_symptom():
+        assert len(target.consume_lines(TOPIC)) == record_count
 
 
 @pytest.mark.bug(5201)
