@@ -11,7 +11,7 @@ from harness.faults.node_faults import pause_nodes
 pytestmark = pytest.mark.bug(108)
 
 
-@pytest.mark.parametrize("later_offset, pause_seconds", [(29, 0), (5, 2)])
+@pytest.mark.parametrize("later_offset, pause_seconds", [(29, 0), (5, 2), (5, 0)])
 def test_first_commit_of_a_connection_keeps_later_commit(start_fault_cluster, connect_client,
                                                          later_offset, pause_seconds):
     cluster = start_fault_cluster(partition_count=1)
