@@ -60,6 +60,7 @@ enum class Feature : std::uint8_t {
   kManyOrigins = 8,           // The replicated OriginTable has as many rows as a primary's copy.
   kVolumePositions = 8,       // NodeReport::volumes and WalWitness::volumes
   kAnonymousRestriction = 8,  // A new cluster sets acl.restrict.anonymous.
+  kFailureCodes = 8,          // ErrorCause and ReplicaProblem accompany the messages.
   kTopicState = 8,            // TopicDefinition::state
 };
 

@@ -4,13 +4,11 @@
 #include <vector>
 
 #include "format/entry.h"
+#include "format/failure_codes.h"
 #include "format/membership.h"
 
 // What a Replica reports to its host.
 namespace vrlog::vsr {
-
-// Starts the wait reason of a member that has lost completed writes, which no member can replace.
-inline constexpr std::string_view kLostWritesPrefix = "its WAL has lost writes";
 
 enum class Role : std::uint8_t {
   kPrimary,
@@ -34,6 +32,7 @@ struct ReplicaStatus {
   bool has_holes = false;
   // Why the replica is not in normal operation, or an empty string.
   std::string wait_reason;
+  ReplicaProblem problem = ReplicaProblem::kOther;
   // The members that wait_reason names.
   std::vector<NodeId> awaited_nodes;
   // The reachable members whose proof of freshness would end the wait for awaited_nodes.

@@ -88,10 +88,11 @@ class ProtocolGroups final : public SourceGroups {
       return attempt_result;
     });
     if (result) return {};
-    const auto& [code, message] = result.error();
+    const ErrorCode code = result.error().code;
     const bool is_refusal =
         code == ErrorCode::kPermissionDenied || code == ErrorCode::kUnsupportedVersion;
-    return make_error(is_refusal ? code : ErrorCode::kUnavailable, "source: {}", message);
+    return make_error(is_refusal ? code : ErrorCode::kUnavailable, "source: {}",
+                      result.error().message);
   }
 
   Result<io::Address> get_coordinator(const std::string& group) {

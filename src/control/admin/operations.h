@@ -17,9 +17,6 @@ enum class OperationKind : std::uint8_t {
   kNonIdempotent,
 };
 
-// Starts the message for a poll of a process that has been ended.
-inline constexpr std::string_view kEndedProcessPrefix = "a later change has ended the ";
-
 bool is_read_operation(std::string_view name);
 // Also true for the operations that change nothing but need the control primary.
 bool is_read_only_operation(std::string_view name);
