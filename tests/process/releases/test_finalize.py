@@ -104,8 +104,8 @@ def measure_stored_record_size(start_release, format_version, **load_flags):
         "rate": 2000, "max_batch": 1, "producers": 200, **load_flags})
     if founder != VRLOG:
         cluster.roll_nodes(VRLOG)
-    # The saved last page of each partition adds up to 4 KiB, whatever the number of records.
-    cluster.wait_for_appends(15_000)
+    # Each partition has up to two saved pages of 4 KiB. They add less than 1 byte to each record.
+    cluster.wait_for_appends(30_000)
     record_count = cluster.finish_and_verify()["acknowledged_count"]
     cluster.run_dev("stop", 1)
     paths = cluster.get_data_directory(1).glob("**/segments/*")
