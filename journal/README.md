@@ -15,6 +15,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [fleet-figures](measurements/fleet-figures.md): release 1.2.0 on up to 600 servers, and 1.2.2 with up to 1,000 nodes on one machine.
 - [fleet-run](measurements/fleet-run.md): what went wrong on the way to 600 servers.
 - [baseline](measurements/baseline.md): figures of the first complete build.
+- [test-review-1.6](measurements/test-review-1.6.md): whether the tests that 1.6.0 changed are as strict as before.
 - [load-generator](design/load-generator.md): checking every record at full speed.
 
 ## Replication
