@@ -17,16 +17,18 @@ void update_estimate(std::int64_t& estimate, std::int64_t sample) {
 
 }  // namespace
 
-void FetchHistory::record_read(TopicId topic, Bytes batches) {
+void FetchHistory::record_read(GroupId group, Bytes batches) {
   const std::int64_t size = std::ssize(batches);
   std::int64_t record_count = 0;
   std::int64_t batch_count = 0;
+  Offset& read_end_offset = get_partition(group).read_end_offset;
   for (; const auto batch = storage::take_batch(batches); ++batch_count) {
     record_count += batch->get_record_count();
+    read_end_offset = batch->get_end_offset();
   }
   if (batch_count == 0 || record_count <= 0) return;
   if (topics_.size() > kMaxTopicCount) topics_.clear();
-  TopicSizes& sizes = topics_[topic];
+  TopicSizes& sizes = topics_[group.topic];
   update_estimate(sizes.record_size, (size + record_count - 1) / record_count);
   update_estimate(sizes.batch_size, size / batch_count);
 }
@@ -55,7 +57,8 @@ FetchHistory::PartitionOffsets& FetchHistory::get_partition(GroupId group) {
 
 void FetchHistory::record_offsets(GroupId group, const partition::FetchReply& offsets,
                                   MonotonicTime now) {
-  get_partition(group) = {.offsets = offsets, .reply_time = now};
+  PartitionOffsets& partition = get_partition(group);
+  partition = {.offsets = offsets, .reply_time = now, .read_end_offset = partition.read_end_offset};
 }
 
 std::optional<partition::FetchReply> FetchHistory::find_offsets(GroupId group, Offset fetch_offset,
@@ -86,9 +89,10 @@ bool FetchHistory::claim_foreign_position(std::string_view topic_name, GroupId g
   const Position previous = std::exchange(entry.first->second, position);
   if (previous.topic == group.topic || offset == Offset{0} || offset < previous.offset)
     return false;
-  // An offset that the other topic has not reached comes from a seek or a commit.
+  // An offset that no response of the other topic has reached comes from a seek or a commit.
   const auto old_partition = partitions_.find(GroupId{previous.topic, group.partition});
-  return old_partition != partitions_.end() && offset <= old_partition->second.offsets.end_offset;
+  return old_partition != partitions_.end() &&
+         offset <= std::max(previous.offset, old_partition->second.read_end_offset);
 }
 
 }  // namespace vrlog::kafka

@@ -16,7 +16,7 @@ namespace vrlog::kafka {
 // What a connection's Fetch requests have measured, from which the next one plans its reads.
 class FetchHistory {
  public:
-  void record_read(TopicId topic, Bytes batches);
+  void record_read(GroupId group, Bytes batches);
   // Returns the probable size of a read of max_size bytes or one batch, from a partition that has
   // record_count unread records. Returns nothing before the first read of topic.
   std::optional<std::int64_t> estimate_read_size(TopicId topic, std::int64_t record_count,
@@ -54,6 +54,8 @@ class FetchHistory {
     partition::FetchReply offsets;
     MonotonicTime reply_time = MonotonicTime::min();
     MonotonicTime silence_start = MonotonicTime::max();
+    // The end of the batches of the latest read.
+    Offset read_end_offset;
   };
 
   struct Position {

@@ -239,7 +239,7 @@ class FetchOperation final : public FetchWaits::Listener,
     if (error != kNoError && cursor.chunks.empty()) return set_error(cursor.group, error, result);
     // An adopted wait has the deadline and the size limit of an earlier request.
     const auto size = static_cast<std::int64_t>(reply.data.size());
-    if (size > 0) history_->record_read(cursor.group.topic, reply.data);
+    if (size > 0) history_->record_read(cursor.group, reply.data);
     const bool has_usable_records = size > 0 && size <= std::min(cursor.remaining_size, max_size_);
     if (step == Step::kQuery || (step == Step::kWait && error == kNoError && !has_usable_records)) {
       (cursor.offset < body.end_offset ? readable_cursors_ : idle_cursors_).push_back(&cursor);

@@ -1,5 +1,7 @@
 """A running consumer that sends no leader epochs reads a recreated topic from its start."""
 
+import contextlib
+
 import pytest
 
 from harness.scenarios.appends import append_values
@@ -75,6 +77,49 @@ def test_other_offset_of_new_topic_is_served(start_fault_cluster, connect_client
     cluster.create_topic("events", 1, 1)
     append_values(cluster, 1, [b"new"] * 3)
     assert fetch_partition(client, offset, -1)[0] == 0
+
+
+@pytest.mark.bug(2901)
+@pytest.mark.parametrize("committed_offset", [
+    2, pytest.param(1, marks=pytest.mark.known_bug(2901))])
+def test_commit_of_new_topic_is_served_after_a_lagging_read(start_fault_cluster, connect_client,
+                                                            committed_offset):
+    """The Fetch of the deleted topic returns only the batch at offset 0, out of three."""
+    cluster = start_fault_cluster(1, 1, 1)
+    for _ in range(3):
+        append_values(cluster, 1, [b"x" * 700_000])
+    client = connect_client(cluster, 1)
+    error, batches = fetch_partition(client, 0, -1)
+    assert error == 0 and 700_000 < len(batches) < 1_400_000
+    cluster.run_admin("topic", "delete", "events")
+    cluster.create_topic("events", 1, 1)
+    append_values(cluster, 1, [b"new"] * 3)
+    commit_position(client, "events", committed_offset, -1)
+    error, _ = fetch_partition(client, committed_offset, -1)
+    with check_symptom():
+        assert error == 0
+
+
+@pytest.mark.known_bug(5902)
+def test_member_that_has_reset_its_position_reads_no_record_twice(start_fault_cluster, request):
+    """The position 3 is beyond the end of the new topic, so the consumer resets it to 0."""
+    cluster = start_fault_cluster(1, 1, 1)
+    append_values(cluster, 1, [b"old"] * 3)
+    consumer = KafkaConsumer("events", group_id="billing", bootstrap_servers=cluster.bootstrap,
+                             auto_offset_reset="earliest", enable_auto_commit=False,
+                             api_version=(2, 1), consumer_timeout_ms=60_000)
+    request.addfinalizer(consumer.close)
+    assert [next(consumer).value for _ in range(3)] == [b"old"] * 3
+    cluster.run_admin("topic", "delete", "events")
+    cluster.create_topic("events", 1, 1)
+    append_values(cluster, 1, [b"first"])
+    assert next(consumer).value == b"first"
+    with contextlib.suppress(CommitFailedError):
+        consumer.commit()
+    append_values(cluster, 1, [b"second"])
+    value = next(consumer).value
+    with check_symptom():
+        assert value == b"second"
 
 
 def test_reset_commits_a_leader_epoch(start_fault_cluster, connect_client):

@@ -1,0 +1,11 @@
+# Bug 2901: a valid offset of a recreated topic is out of range (partly open)
+
+- **Found by** a tester of the fix of [bug 256](bug-256-consumer-without-epochs-in-recreated-topic.md), before its release.
+- **Symptom:** kafka-python 2.0.2 read the start of a topic of 5,000 records and gave up the partition. The topic was created again with 4,000 records,
+  and the consumer was assigned the partition at its group's commit of 3,000. It reset to `latest` and skipped 1,000 records, in 2 of 2 runs.
+  It read offset 3,000 with 1.5.0, and also if it had not read the deleted topic.
+- **Cause:** `FetchHistory` took every offset from the last Fetch up to the deleted topic's end for a position in that topic. For a consumer that lagged, that is most of the log.
+- **Fix:** The range ends with the batches that the connection last read, because no position can have advanced further.
+- **Still open:** A commit or a seek inside that range has the same Fetch as a continued position. For a consumer at the end of the deleted topic, the range is one offset.
+  Asking the coordinator was not tried: a Fetch names no group, and a seek has no commit.
+- **Test:** `test_commit_of_new_topic_is_served_after_a_lagging_read`. Its offset inside the range is an expected failure.
