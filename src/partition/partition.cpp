@@ -227,7 +227,8 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
   }
 
   void handle_request(const PreviewRetentionRequest& request, Responder responder) const {
-    responder.send_reply(preview_retention(log_, request, context_.get_log_time()));
+    responder.send_reply(
+        preview_retention(log_, context_.config, request, context_.get_log_time()));
   }
 
   Result<> apply_command(const AppendCommand& command) {

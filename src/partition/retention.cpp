@@ -42,6 +42,18 @@ Offset find_retention_start(const LogState& log, const TopicConfig& config, LogT
   return start;
 }
 
+// A span keeps its size after a cut. Returns the bytes of the first span that config has expired.
+std::uint64_t estimate_cut_size(const LogState& log, const TopicConfig& config) {
+  std::uint64_t cut_size = 0;
+  const auto record_cut = [&](const OversizedSpan& span) {
+    if (span.range.start == log.start_offset) cut_size = span.size - span.kept_size;
+    return span.range.start;
+  };
+  find_retention_start(log, {.retention_ms = -1, .retention_bytes = config.retention_bytes}, {},
+                       record_cut);
+  return cut_size;
+}
+
 }  // namespace
 
 std::uint64_t get_max_segment_size(const TopicConfig& config) {
@@ -72,11 +84,14 @@ std::optional<ExpireCommand> plan_expiry(const PartitionState& state, const Topi
   return std::nullopt;
 }
 
-PreviewRetentionReply preview_retention(const LogState& log, const PreviewRetentionRequest& request,
-                                        LogTime now) {
+PreviewRetentionReply preview_retention(const LogState& log, const TopicConfig& config,
+                                        const PreviewRetentionRequest& request, LogTime now) {
+  const std::uint64_t expired_size = estimate_cut_size(log, config);
   std::uint64_t cut_size = 0;
-  const auto estimate_cut = [&](const OversizedSpan& span) {
+  const auto estimate_cut = [&](OversizedSpan span) {
     cut_size = span.size - span.kept_size;
+    if (span.range.start == log.start_offset) span.size -= expired_size;
+    if (span.size <= span.kept_size) return span.range.start;
     return span.range.start + (span.range.end - span.range.start - span.estimate_kept_count());
   };
   const Offset start = find_retention_start(
@@ -86,6 +101,7 @@ PreviewRetentionReply preview_retention(const LogState& log, const PreviewRetent
       .record_count = std::max<std::int64_t>(start - log.get_low_watermark(), 0), .size = cut_size};
   for (const RetentionSpan& span : log.spans)
     reply.size += span.end_offset <= start ? span.size : 0;
+  reply.size -= std::min<std::uint64_t>(reply.size, expired_size);
   return reply;
 }
 

@@ -47,8 +47,8 @@ std::int64_t get_max_segment_age_ms(const TopicConfig& config);
 std::optional<ExpireCommand> plan_expiry(const PartitionState& state, const TopicConfig& config,
                                          LogTime now, CutFinder find_cut);
 
-// The figures of an OversizedSpan are estimates.
-PreviewRetentionReply preview_retention(const LogState& log, const PreviewRetentionRequest& request,
-                                        LogTime now);
+// The figures of an OversizedSpan are estimates. They omit what config, the present one, expires.
+PreviewRetentionReply preview_retention(const LogState& log, const TopicConfig& config,
+                                        const PreviewRetentionRequest& request, LogTime now);
 
 }  // namespace vrlog::partition

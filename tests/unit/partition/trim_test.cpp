@@ -70,6 +70,21 @@ TEST_P(Trim, FreesThePrefixOfASingleSegmentAndKeepsTheLimit) {
   expect_trimmed(primary);
 }
 
+TEST_P(Trim, PreviewOmitsThePrefixThatHasExpired) {
+  constexpr std::int64_t kFirstLimit = 3 * kMiB / 2;
+  fill_segment(primary);
+  primary.set_config({.retention_bytes = kFirstLimit});
+  for (int tick = 0; tick < 3; ++tick) primary.run_tick(1s);
+  const auto preview_limit = [&](std::int64_t limit) {
+    return primary.run_query(PreviewRetentionRequest{.retention_ms = -1, .retention_bytes = limit});
+  };
+  EXPECT_EQ(preview_limit(kFirstLimit).record_count, 0);
+  EXPECT_EQ(preview_limit(kFirstLimit).size, 0);
+  EXPECT_NEAR(preview_limit(kMiB / 4).size, 5 * kMiB / 4, kValueSize);
+  EXPECT_NEAR(preview_limit(kMiB / 4).record_count, 20, 4);
+  EXPECT_NEAR(preview_limit(0).size, kFirstLimit, kValueSize);
+}
+
 TEST_P(Trim, KeepsTheLimitIfTheLastRecordsAreSmaller) {
   fill_segment(primary, 40);
   lower_retention(primary);
