@@ -46,6 +46,41 @@ TEST(FullDisks, TwoPurgeNoDeletedTopic) {
   EXPECT_TRUE(result || has_error(result, ErrorCode::kNotFound)) << result.error().message;
 }
 
+// Writes a single segment of 6 MiB, fills each disk up to min_available_bytes, and lowers
+// retention.bytes to each of limits. Returns whether an append succeeds afterward.
+bool can_append_after_lower_retention(const std::vector<std::int64_t>& limits) {
+  constexpr std::uint64_t kAvailableSize = 1 << 20;
+  FaultClusterOptions options = make_options();
+  options.node_options.storage.min_available_bytes = kAvailableSize + (256 << 10);
+  FaultCluster cluster(options);
+  for (std::uint32_t seed = 1; seed <= 96; ++seed)
+    cluster.append_value(1, make_filler(64 << 10, seed));
+  cluster.wait_until_recovered();
+  for (const int node : {1, 2, 3})
+    cluster.get_files(node).set_capacity(cluster.get_files(node).get_used_bytes() + kAvailableSize);
+  cluster.run_for(10s);
+  EXPECT_FALSE(cluster.try_append(1, "refused"));
+  for (const std::int64_t limit : limits) {
+    cluster.call_admin(1, "topic.alter",
+                       {{"name", "events"},
+                        {"config", {{"retention.bytes", std::to_string(limit)}}},
+                        {"force", true}});
+    cluster.run_for(60s);
+  }
+  EXPECT_LT(cluster.read_values(1).size(), 40);
+  return cluster.try_append(1, "value").has_value();
+}
+
+TEST(FullDisks, RetentionBelowHalfOfTheAvailableSpaceFreesASingleSegment) {
+  EXPECT_TRUE(can_append_after_lower_retention({128 << 10}));
+  EXPECT_TRUE(can_append_after_lower_retention({2 << 20, 128 << 10}));
+}
+
+TEST(FullDisks, RetentionAboveTheAvailableSpaceFreesASingleSegment) {
+  const bool can_append = can_append_after_lower_retention({2 << 20});
+  expect_known_bug(4920, [&] { EXPECT_TRUE(can_append); });
+}
+
 TEST(FullDisks, PartitionsWithUncommittedEntriesServeReadsAfterRestart) {
   constexpr int kPartitionCount = 25;
   const NodeIds nodes{1, 2, 3, 4, 5};
