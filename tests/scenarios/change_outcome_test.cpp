@@ -56,6 +56,7 @@ std::vector<Change> list_changes() {
       {{"node.drain", node}, {"rack.drain", rack}},
       {{"node.undrain", node}, {"rack.decommission", rack}, {{"node.drain", node}}},
       {{"node.decommission", node}, {"rack.undrain", rack}, {{"node.drain", node}}},
+      {{"node.recommission", node}, {"node.decommission", node}},
       {{"rack.drain", rack}, {"node.drain", node}},
       {{"rack.undrain", rack}, {"node.decommission", node}, {{"node.drain", node}}},
       {{"rack.decommission", rack}, {"node.undrain", node}, {{"node.drain", node}}},
