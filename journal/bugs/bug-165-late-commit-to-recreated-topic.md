@@ -26,7 +26,7 @@ a commit with the epoch of another cluster. `merge_definitions` keeps the names 
 ## A member's commit without an epoch
 
 The coordinator remembers which topics had the subscribed names when a generation began (`GenerationTopics`). Once one of them is deleted, a commit without an epoch
-for any other topic is ambiguous.
+for any other topic is ambiguous, unless it [shows a reset](bug-5902-rewind-after-reset-in-recreated-topic.md).
 
 | Option | Result |
 |---|---|

@@ -6,6 +6,12 @@
   It read offset 3,000 with 1.5.0, and also if it had not read the deleted topic.
 - **Cause:** `FetchHistory` took every offset from the last Fetch up to the deleted topic's end for a position in that topic. For a consumer that lagged, that is most of the log.
 - **Fix:** The range ends with the batches that the connection last read, because no position can have advanced further.
+- **Second fix:** The ListOffsets for the latest offset that follows the refusal on its connection returns at most the refused offset. A consumer with the default policy
+  therefore continues where it did with 1.5.0. Returning the start was rejected on paper: a consumer with a valid commit would repeat the whole topic.
+  A Fetch at the offset that ListOffsets has just returned is never refused. Any other offset still is, because a stale consumer can ask for the end to measure its lag.
+- **Rejected on paper:** An OffsetFetch or a rejoin as proof of a new position. Clients send those on a separate connection, usually to another node.
 - **Still open:** A commit or a seek inside that range has the same Fetch as a continued position. For a consumer at the end of the deleted topic, the range is one offset.
+  The policy `earliest` then repeats records, and `none` reports the error. `latest` skips records only if its ListOffsets uses another connection.
   Asking the coordinator was not tried: a Fetch names no group, and a seek has no commit.
 - **Test:** `test_commit_of_new_topic_is_served_after_a_lagging_read`. Its offset inside the range is an expected failure.
+  `test_default_reset_policy_continues_at_commit_of_new_topic` and `test_only_the_listed_offset_of_new_topic_is_served` fail without the second fix.

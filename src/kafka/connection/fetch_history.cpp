@@ -87,12 +87,26 @@ bool FetchHistory::claim_foreign_position(std::string_view topic_name, GroupId g
   const auto entry = positions_.try_emplace(
       {std::hash<std::string_view>{}(topic_name), group.partition}, position);
   const Position previous = std::exchange(entry.first->second, position);
+  if (const auto reset = resets_.extract(group); reset && reset.mapped().listed_offset == offset)
+    return false;
   if (previous.topic == group.topic || offset == Offset{0} || offset < previous.offset)
     return false;
   // An offset that no response of the other topic has reached comes from a seek or a commit.
   const auto old_partition = partitions_.find(GroupId{previous.topic, group.partition});
-  return old_partition != partitions_.end() &&
-         offset <= std::max(previous.offset, old_partition->second.read_end_offset);
+  if (old_partition == partitions_.end() ||
+      offset > std::max(previous.offset, old_partition->second.read_end_offset))
+    return false;
+  resets_[group].refused_offset = offset;
+  return true;
+}
+
+Offset FetchHistory::resolve_listed_offset(GroupId group, Offset offset, bool is_latest) {
+  if (positions_.empty()) return offset;
+  if (resets_.size() > kMaxPartitionCount) resets_.clear();
+  OffsetReset& reset = resets_[group];
+  if (is_latest && reset.refused_offset) offset = std::min(offset, *reset.refused_offset);
+  reset = {.listed_offset = offset};
+  return offset;
 }
 
 }  // namespace vrlog::kafka

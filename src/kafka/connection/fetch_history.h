@@ -42,6 +42,10 @@ class FetchHistory {
   // For a Fetch that names its topic, and has no leader epoch. Returns true, once, if offset
   // continues this connection's position in another topic of that name.
   bool claim_foreign_position(std::string_view topic_name, GroupId group, Offset offset);
+  // Returns the result for a ListOffsets request of group, whose partition has reported offset.
+  // Directly after claim_foreign_position, a reset to the end gets at most the refused position,
+  // which may be a valid commit or seek. A Fetch at the result continues no foreign position.
+  Offset resolve_listed_offset(GroupId group, Offset offset, bool is_latest);
 
  private:
   // Each size rises at once and falls gradually, because only an underestimate wastes a read.
@@ -63,6 +67,12 @@ class FetchHistory {
     Offset offset;
   };
 
+  // Each value is valid until the next Fetch of its partition.
+  struct OffsetReset {
+    std::optional<Offset> refused_offset;
+    std::optional<Offset> listed_offset;
+  };
+
   PartitionOffsets& get_partition(GroupId group);
 
   absl::flat_hash_map<TopicId, TopicSizes> topics_;
@@ -71,6 +81,7 @@ class FetchHistory {
   std::map<GroupId, MonotonicTime> redirections_;
   // The latest Fetch by the hash of the topic's name and the index of the partition.
   absl::flat_hash_map<std::pair<std::size_t, std::uint32_t>, Position> positions_;
+  absl::flat_hash_map<GroupId, OffsetReset> resets_;
 };
 
 }  // namespace vrlog::kafka

@@ -344,11 +344,18 @@ class Coordinator final : public vsr::StateMachine {
   // the new topic's commits. Where it has none they get its start, since a reset could skip
   // records.
   bool replace_ambiguous_offsets(CommitQuery& query) {
-    const std::vector<GroupId> partitions =
-        groups_.at(query.group_id)
-            .topics.list_ambiguous_partitions(query.generation, query.offsets, topics_);
+    GenerationTopics& generation_topics = groups_.at(query.group_id).topics;
+    std::vector<GroupId> partitions =
+        generation_topics.list_ambiguous_partitions(query.generation, query.offsets, topics_);
     if (partitions.empty()) return false;
     const OffsetMap latest = find_latest_offsets(query.group_id).value_or(OffsetMap{});
+    std::erase_if(partitions, [&](GroupId partition) {
+      const std::int64_t offset = query.offsets.at(partition).offset;
+      // A commit of offset 0 skips no record, whichever topic it comes from.
+      return generation_topics.detect_position_reset(partition, offset, latest, topics_) ||
+             (offset == 0 && !latest.contains(partition));
+    });
+    if (partitions.empty()) return false;
     for (const GroupId partition : partitions) {
       query.offsets.erase(partition);
       if (!latest.contains(partition)) query.offsets[partition] = {.offset = 0};

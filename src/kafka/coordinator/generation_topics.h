@@ -1,6 +1,9 @@
 #pragma once
 
+#include <map>
 #include <set>
+#include <string>
+#include <vector>
 
 #include "kafka/coordinator/coordinator.h"
 #include "kafka/coordinator/state.h"
@@ -19,9 +22,16 @@ class GenerationTopics {
   std::vector<GroupId> list_ambiguous_partitions(std::int32_t generation, const OffsetMap& offsets,
                                                  TopicDirectory& directory) const;
 
+  // Returns whether a commit of offset shows that the member has reset its position in partition:
+  // offset is below the earlier topic's commit in latest_offsets. The partition is then no longer
+  // ambiguous in this generation.
+  bool detect_position_reset(GroupId partition, std::int64_t offset,
+                             const OffsetMap& latest_offsets, TopicDirectory& directory);
+
  private:
   std::optional<std::int32_t> generation_;
-  std::set<TopicId> topics_;
+  std::map<TopicId, std::string> topic_names_;
+  std::set<GroupId> reset_partitions_;
 };
 
 }  // namespace vrlog::kafka

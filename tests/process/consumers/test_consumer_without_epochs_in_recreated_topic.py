@@ -11,6 +11,7 @@ from harness.scenarios.restored_topics import (CommittedOffsetRequest, call_unti
 from harness.symptoms import check_symptom
 from kafka import KafkaConsumer, TopicPartition
 from kafka.errors import CommitFailedError
+from kafka.protocol.offset import OffsetRequest
 
 pytestmark = pytest.mark.bug(256)
 
@@ -100,8 +101,51 @@ def test_commit_of_new_topic_is_served_after_a_lagging_read(start_fault_cluster,
         assert error == 0
 
 
-@pytest.mark.known_bug(5902)
-def test_member_that_has_reset_its_position_reads_no_record_twice(start_fault_cluster, request):
+@pytest.mark.bug(2901)
+def test_default_reset_policy_continues_at_commit_of_new_topic(start_fault_cluster, connect_client,
+                                                               request):
+    """The commit equals the consumer's last position in the deleted topic."""
+    cluster = start_fault_cluster(1, 1, 1)
+    append_values(cluster, 1, [b"old"])
+    partition = TopicPartition("events", 0)
+    consumer = KafkaConsumer(group_id="billing", bootstrap_servers=cluster.bootstrap,
+                             enable_auto_commit=False, api_version=(2, 1),
+                             consumer_timeout_ms=20_000)
+    request.addfinalizer(consumer.close)
+    consumer.assign([partition])
+    consumer.seek(partition, 0)
+    assert next(consumer).value == b"old"
+    consumer.unsubscribe()
+    cluster.run_admin("topic", "delete", "events")
+    cluster.create_topic("events", 1, 1)
+    append_values(cluster, 1, [b"first", b"second", b"third"])
+    commit_position(connect_client(cluster, 1), "events", 1, -1)
+    consumer.assign([partition])
+    assert next(consumer).value == b"second"
+    assert consumer.end_offsets([partition]) == {partition: 3}
+
+
+@pytest.mark.bug(2901)
+@pytest.mark.parametrize("record_count, expected_error", [(1, 0), (2, OFFSET_OUT_OF_RANGE)])
+def test_only_the_listed_offset_of_new_topic_is_served(start_fault_cluster, connect_client,
+                                                       record_count, expected_error):
+    cluster = start_fault_cluster(1, 1, 1)
+    append_values(cluster, 1, [b"old"])
+    client = connect_client(cluster, 1)
+    assert fetch_partition(client, 0, -1)[0] == 0
+    cluster.run_admin("topic", "delete", "events")
+    cluster.create_topic("events", 1, 1)
+    append_values(cluster, 1, [b"new"] * record_count)
+    latest_offset_request = OffsetRequest[1](-1, [("events", [(0, -1)])])
+    assert call_until_accepted(client, latest_offset_request, 1)[-1] == record_count
+    assert fetch_partition(client, 1, -1)[0] == expected_error
+
+
+@pytest.mark.bug(5902)
+@pytest.mark.parametrize("has_old_commit", [
+    True, pytest.param(False, marks=pytest.mark.known_bug(5902))])
+def test_member_that_has_reset_its_position_reads_no_record_twice(start_fault_cluster, request,
+                                                                  has_old_commit):
     """The position 3 is beyond the end of the new topic, so the consumer resets it to 0."""
     cluster = start_fault_cluster(1, 1, 1)
     append_values(cluster, 1, [b"old"] * 3)
@@ -110,6 +154,8 @@ def test_member_that_has_reset_its_position_reads_no_record_twice(start_fault_cl
                              api_version=(2, 1), consumer_timeout_ms=60_000)
     request.addfinalizer(consumer.close)
     assert [next(consumer).value for _ in range(3)] == [b"old"] * 3
+    if has_old_commit:
+        consumer.commit()
     cluster.run_admin("topic", "delete", "events")
     cluster.create_topic("events", 1, 1)
     append_values(cluster, 1, [b"first"])

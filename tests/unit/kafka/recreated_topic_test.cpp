@@ -40,6 +40,28 @@ TEST_F(RecreatedTopic, LateCommitEndsGenerationAndGroupResumesAtStart) {
   EXPECT_EQ(first.fetch_offset().offset, 5);
 }
 
+TEST_F(RecreatedTopic, CommitBelowPredecessorsCommitCausesNoRebalance) {
+  EXPECT_EQ(commit_without_epoch(10), kNoError);
+  replace_topic(kFirstUserTopic + 1);
+  EXPECT_EQ(commit_without_epoch(9), kNoError);
+  EXPECT_EQ(commit_without_epoch(20), kNoError);
+  EXPECT_EQ(first.send_heartbeat(), kNoError);
+  EXPECT_EQ(first.fetch_offset().offset, 20);
+}
+
+TEST_F(RecreatedTopic, RepetitionOfPredecessorsCommitEndsGeneration) {
+  EXPECT_EQ(commit_without_epoch(10), kNoError);
+  replace_topic(kFirstUserTopic + 1);
+  EXPECT_EQ(commit_without_epoch(10), kRebalanceInProgress);
+}
+
+TEST_F(RecreatedTopic, CommitOfOffsetZeroLeavesLaterCommitAmbiguous) {
+  replace_topic(kFirstUserTopic + 1);
+  EXPECT_EQ(commit_without_epoch(0), kNoError);
+  EXPECT_EQ(commit_without_epoch(5), kRebalanceInProgress);
+  EXPECT_EQ(first.fetch_offset().offset, 0);
+}
+
 TEST_F(RecreatedTopic, RestoredTopicKeepsItsCommit) {
   EXPECT_EQ(commit_without_epoch(10), kNoError);
   replace_topic(kFirstUserTopic + 1);
