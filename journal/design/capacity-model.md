@@ -29,8 +29,24 @@ These are plans on a model of the cluster, not timings.
 | 1,000 to 1,166 nodes | 11.4 peers for each node |
 | 3 to 6 real nodes with four topics of 12 partitions | 6 replicas of each topic on every node |
 
+## Background compression filled disks
+
+`vrlog-simulator --small-disks` failed in 11 seeds between 20 and 79. A listing of the files at each failure showed the same cause in all of them: a
+`.segment.tmp` of 331 to 588 kB, the copy in which `DeferredCompressor` rewrites a segment. It never checked the available space. In seed 25 the
+node had received no replica at all. With the default sizes, too, a segment can exceed the margin between nearly full and full.
+
+| Option | Result |
+|---|---|
+| Start no rewrite on a nearly full disk | Not built: a segment that is larger than the margin still fills the disk. |
+| Stop when the disk becomes nearly full | Not built: a futile copy would reach the threshold, which cancels moves and purges deleted topics. |
+| Before each step, the rest of the source must fit above nearly full | Chosen. It also covers appends and the rewrites of other shards. Seeds 1 to 400 pass with the test unchanged. |
+
+The cost is that such segments stay uncompressed on a disk with little space, although their rewrite would free some. The copies of a retention trim
+and of a block repair do not have this limit, because one rescues a full disk and the other restores redundancy.
+
 ## Wrong guesses
 
+- The failures above were first attributed to learners that are fed from the entry cache, and to buffered writes. No change to either was needed.
 - A rebuild at format 7 still filled disks of 14 MiB. Smaller transfer chunks changed nothing: the copies came from the entry cache, not from a state transfer.
   That path has no threshold, because a learner that has just become a member must get the entries up to that change. It is bounded by the cache.
 - A test replaced the next disk once the status showed no lagging replica. For some milliseconds after a wiped node registers, the status still does.

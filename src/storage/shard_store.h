@@ -98,6 +98,7 @@ class ShardStore {
   // Whether group is a coordinator, the disk is full, and the rest of the ring is kept for the
   // entries that delete data. If so, it starts to free the ring.
   bool is_denied_ring_space(GroupId group);
+  std::uint32_t get_shard_count() const { return shard_count_; }
   const io::DiskSpace& get_disk_space() const { return context_.space.get_space(); }
   bool is_disk_nearly_full() const { return context_.space.is_nearly_full(); }
   bool is_disk_full() const { return context_.space.is_full(); }

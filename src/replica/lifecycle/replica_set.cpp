@@ -1,6 +1,7 @@
 #include "replica/lifecycle/replica_set.h"
 
 #include "format/entry_limits.h"
+#include "storage/space_monitor.h"
 
 namespace vrlog::replica {
 namespace {
@@ -15,6 +16,13 @@ void send_willingness(HostedReplica& replica, bool is_willing) {
   });
 }
 
+storage::SegmentOptions make_segment_options(const HostOptions& options,
+                                             std::uint32_t shard_count) {
+  storage::SegmentOptions segments = options.segments;
+  segments.reserved_disk_size = storage::get_nearly_full_threshold(options.storage, shard_count);
+  return segments;
+}
+
 }  // namespace
 
 ReplicaSet::ReplicaSet(const Dependencies& dependencies, const Resources& resources,
@@ -24,7 +32,7 @@ ReplicaSet::ReplicaSet(const Dependencies& dependencies, const Resources& resour
       volume_(resources.volume),
       source_(resources.source),
       segment_cache_(
-          resources.loop, dependencies.options.segments,
+          resources.loop, make_segment_options(dependencies.options, store_.get_shard_count()),
           [this](std::size_t size) { store_.report_segment_write(size); },
           [this](const Error& error) { store_.report_no_space(error); }),
       context_{.options = dependencies.options,

@@ -32,8 +32,7 @@ struct DeferredCompressor::Rewrite {
 
   // Returns kIo only if a write or sync failed.
   Result<> run_step(io::Disk& disk) {
-    const Result<Buffer> blocks =
-        open_copy(disk).and_then([&] { return compress_next_blocks(disk); });
+    const Result<Buffer> blocks = prepare_step(disk);
     if (!blocks) return make_error_temporary(blocks.error());
     const std::uint64_t position = index.end.position;
     TRY(copy->write_at(position, *blocks));
@@ -42,6 +41,22 @@ struct DeferredCompressor::Rewrite {
     if (!is_complete()) return copy->write_back(position, blocks->size());
     TRY(copy->sync_data());
     copy->release_cache(index.end.position);
+    return {};
+  }
+
+  Result<Buffer> prepare_step(io::Disk& disk) {
+    TRY(check_space(disk));
+    TRY(open_copy(disk));
+    return compress_next_blocks(disk);
+  }
+
+  // The remaining blocks may be incompressible. Appends and other shards take space between steps.
+  Result<> check_space(io::Disk& disk) const {
+    const std::uint64_t size = TRY(TRY(disk.open_file(name.get_data_path(), {}))->get_size());
+    const std::uint64_t needed_size =
+        options.reserved_disk_size + size - std::min(size, source.position);
+    if (TRY(disk.get_space(name.directory)).available_bytes < needed_size)
+      return make_error(ErrorCode::kNoSpace, "fewer than {} bytes are available", needed_size);
     return {};
   }
 

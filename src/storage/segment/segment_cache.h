@@ -40,6 +40,8 @@ struct SegmentOptions {
   // only this many writes at a time.
   Duration overload_duration = 2s;
   std::size_t overload_compression_count = 1;
+  // The rewrite of a segment with deferred blocks leaves this many bytes of the disk available.
+  std::uint64_t reserved_disk_size = 0;
 };
 
 struct SegmentStatistics {

@@ -405,6 +405,44 @@ TEST_F(DeferredCompression, ScrubberResumesItAfterPowerLossAtAnyWrite) {
   }
 }
 
+TEST_F(DeferredCompression, NeverTakesTheReservedDiskSpace) {
+  constexpr std::uint64_t kReservedSize = 1 << 20;
+  backup.options.reserved_disk_size = kReservedSize;
+  backup.restart_replica();
+  backup.run_scrub_pass();
+  const std::uint64_t stored_size = get_stored_size();
+  const auto set_available_size = [&](std::uint64_t size) {
+    backup.file_system.set_capacity(backup.file_system.get_used_bytes() + size);
+  };
+  set_available_size(kReservedSize);
+  world.run_for(1min);
+  EXPECT_EQ(get_stored_size(), stored_size);
+
+  set_available_size(kReservedSize + stored_size);
+  backup.run_scrub_pass();
+  world.run_for(1min);
+  EXPECT_LT(get_stored_size(), kValueSize / 2);
+}
+
+TEST_F(DeferredCompression, StopsIfOtherWritesTakeItsDiskSpace) {
+  constexpr std::uint64_t kReservedSize = 1 << 20;
+  backup.options.reserved_disk_size = kReservedSize;
+  backup.restart_replica();
+  backup.run_scrub_pass();
+  const std::uint64_t stored_size = get_stored_size();
+  int copy_write_count = 0;
+  backup.machine.set_disk_hook([&](const environment::DiskOperation& operation) {
+    if (operation.kind == environment::DiskOperationKind::kWrite &&
+        operation.path.ends_with(".tmp") && ++copy_write_count == 1)
+      backup.file_system.set_capacity(backup.file_system.get_used_bytes() + kReservedSize);
+    return environment::DiskFault::kNone;
+  });
+  world.run_for(1min);
+  backup.machine.set_disk_hook({});
+  EXPECT_EQ(copy_write_count, 1);
+  EXPECT_EQ(get_stored_size(), stored_size);
+}
+
 TEST_F(DeferredCompression, FullDiskOnlyPostponesIt) {
   backup.machine.set_disk_hook([](const environment::DiskOperation& operation) {
     return operation.kind == environment::DiskOperationKind::kWrite
