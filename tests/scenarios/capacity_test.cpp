@@ -258,7 +258,7 @@ TEST_P(FullCluster, IsRescuedByALowerRetentionOfSingleSegments) {
   cluster.wait_for_status(1, {{"is_healthy", true}});
   cluster.run_for(5s);
   EXPECT_NEAR(response.at("expiring").at("bytes").get<double>(),
-              old_size - cluster.get_files(1).get_used_bytes(), kPartitionCount * kMiB / 4);
+              old_size - cluster.get_files(1).get_used_bytes(), kPartitionCount * kMiB / 4.0);
   cluster.power_off_nodes({1, 2, 3});
   cluster.start_nodes({1, 2, 3});
   const Values values = cluster.read_values(1, "bulk");
