@@ -3,7 +3,7 @@
 PYTHON ?= /usr/bin/python3
 JOBS ?= $(shell scripts/count_jobs.sh 1 1536)
 # A process-level test runs several nodes and a load generator.
-TEST_JOBS ?= $(shell scripts/count_jobs.sh 4 3072)
+TEST_JOBS ?= $(shell scripts/count_jobs.sh 3 3072)
 FUZZ_SECONDS ?= 15
 # Fault tests create namespaces and loop devices, and none may be skipped.
 AS_ROOT = $(if $(filter 0,$(shell id -u)),,sudo --preserve-env)

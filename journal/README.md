@@ -128,6 +128,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 ## Testing
 
 - [deterministic-gate](design/deterministic-gate.md): idle nodes, strict expected failures and ported scenarios.
+- [ci-stages](design/ci-stages.md): stages in sequence, and a cache for clang-tidy.
 - [restored-tests](design/restored-tests.md): tests that had been weakened.
 - [whole-node-simulation](design/whole-node-simulation.md): what the simulator checks, and how it aims its faults.
 - [regression-scenarios](design/regression-scenarios.md): scripts instead of regression seeds.

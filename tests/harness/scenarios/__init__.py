@@ -1,1 +1,1 @@
-"""One test module for each numbered bug, and the helpers that only they use."""
+"""Set-ups, faults and checks that several process tests share."""
