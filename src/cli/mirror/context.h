@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cli/admin_client.h"
+#include "cli/mirror/retention_guard.h"
 #include "cli/mirror/source_client.h"
 #include "cli/mirror/source_groups.h"
 #include "cli/mirror/status.h"
@@ -24,6 +25,7 @@ struct MirrorContext {
   TargetCluster target;
   AdminClient admin;
   MirrorStatus status{options.should_follow ? std::optional(options.sync_interval) : std::nullopt};
+  RetentionGuard retention_guard{options, status, target, admin};
   // By topic, as of the last listing. A target before release 1.5.0 reports none.
   std::map<std::string, std::optional<std::uint64_t>> promotion_counts;
   // The IDs of the target's topics, as of the last listing.

@@ -12,8 +12,8 @@ Result<> CopierPool::start_copiers(MirrorContext& context, const TargetCluster& 
   const std::size_t max_request_size = TRY(context.target.fetch_max_request_size(topics));
   for (CopyPositions& share : shares) {
     TRY(copiers_
-            .emplace_back(context.options, context.status, anchors_, target, std::move(share),
-                          max_request_size)
+            .emplace_back(context.options, context.status, context.retention_guard, anchors_,
+                          target, std::move(share), max_request_size)
             .start_reading());
   }
   for (RecordCopier& copier : copiers_)

@@ -114,7 +114,7 @@ class Mirror {
     target_topic_ids_ = context_.target_topic_ids;
     ProgressTracker tracker(context_);
     CopyPositions positions = TRY(tracker.find_copy_positions(topics));
-    if (TRY(topics_.sync_topics(tracker.list_protected_limits())) != topics) return {};
+    if (TRY(sync_topics(tracker)) != topics) return {};
     TRY(choose_codecs(topics, positions));
     CopierPool copiers;
     TRY(copiers.start_copiers(context_, unconnected_target_, positions));
@@ -125,6 +125,12 @@ class Mirror {
       is_complete = TRY(copiers.wait_for_completion(1h));
     is_finished_ = TRY(sync_metadata(tracker, topics));
     return {};
+  }
+
+  // tracker must have verified the source.
+  MirrorResult<TopicSizes> sync_topics(const ProgressTracker& tracker) {
+    context_.retention_guard.record_source_starts(tracker.get_source_starts());
+    return topics_.sync_topics(tracker.list_protected_limits());
   }
 
   Result<> choose_codecs(const TopicSizes& topics, CopyPositions& positions) {
@@ -188,7 +194,7 @@ class Mirror {
       return false;
     Result<SourceCommits> commits = groups_.fetch_source_commits(topics);
     TRY(tracker.update_progress(topics));
-    if (TRY(topics_.sync_topics(tracker.list_protected_limits())) != topics) return false;
+    if (TRY(sync_topics(tracker)) != topics) return false;
     const SourceCommits fetched = TRY(std::move(commits));
     TRY(groups_.sync_groups(topics, fetched, tracker.get_progress()));
     return true;

@@ -136,6 +136,11 @@ void RecordCopier::pipeline_records(const PartitionId& id, const SourceChunk& ch
     const PackedRecords packed = pack_records(chunk, next - chunk.records.begin(), next->offset,
                                               std::min(max_append_size_, kPipelinedAppendSize),
                                               position.compression, /*should_renumber=*/false);
+    const std::int64_t end_offset =
+        next->offset.value + static_cast<std::int64_t>(packed.record_count);
+    if (!retention_guard_.reserve_extent(id, {next->offset.value, end_offset, end_offset,
+                                              static_cast<std::int64_t>(packed.batches.size())}))
+      return Buffer();
     next += record_counts.emplace(packed.record_count);
     return packed.batches;
   };
@@ -179,6 +184,12 @@ MirrorResult<> RecordCopier::append_next_records(SourceChunks& chunks) {
     if (round_size > 0 && round_size + packed.batches.size() > max_request_size_ / 4 * 3) break;
     const auto last = first + static_cast<std::ptrdiff_t>(packed.record_count - 1);
     appends[id] = {packed.record_count, last->offset.value + 1};
+    const CopyExtent extent{
+        .start_offset = position.target_end,
+        .end_offset = position.target_end + static_cast<std::int64_t>(packed.record_count),
+        .source_end = last->offset.value + 1,
+        .size = static_cast<std::int64_t>(packed.batches.size())};
+    TRY(attach_topic(id.topic, retention_guard_.reserve_extent(id, extent)));
     round_size += packed.batches.size();
     batches[id] = std::move(packed.batches);
     ++entry;

@@ -21,10 +21,12 @@ class AnchorTable {
 class RecordCopier {
  public:
   // target is a client of its own, so that copy_records can run on another thread.
-  RecordCopier(const MirrorOptions& options, MirrorStatus& status, AnchorTable& anchors,
-               TargetCluster target, CopyPositions positions, std::size_t max_request_size)
+  RecordCopier(const MirrorOptions& options, MirrorStatus& status, RetentionGuard& retention_guard,
+               AnchorTable& anchors, TargetCluster target, CopyPositions positions,
+               std::size_t max_request_size)
       : options_(options),
         status_(status),
+        retention_guard_(retention_guard),
         anchors_(anchors),
         target_(std::move(target)),
         positions_(std::move(positions)),
@@ -50,6 +52,7 @@ class RecordCopier {
 
   const MirrorOptions& options_;
   MirrorStatus& status_;
+  RetentionGuard& retention_guard_;
   AnchorTable& anchors_;
   TargetCluster target_;
   CopyPositions positions_;

@@ -33,6 +33,7 @@ class ProgressTracker {
   // Repeats the proof, for all or some topics of the last call. Copiers may be running.
   MirrorResult<> update_progress(const TopicSizes& topics);
   const ProgressMap& get_progress() const { return progress_; }
+  const OffsetMap& get_source_starts() const { return source_starts_; }
   ProtectedLimits list_protected_limits() const;
 
  private:

@@ -70,21 +70,55 @@ Result<std::int64_t> TargetCluster::fetch_end_offset(const PartitionId& id) {
   return client_.find_end_offset(id.topic, id.index);
 }
 
-Result<RecordIdentity> TargetCluster::fetch_identity(const PartitionId& id, std::int64_t offset,
-                                                     bool is_renumbered) {
-  const protocol::FetchRequest request{
+Result<> TargetCluster::fetch_batches(const PartitionId& id, std::int64_t offset,
+                                      std::int32_t max_size,
+                                      absl::FunctionRef<Result<>(Bytes)> on_batches) {
+  protocol::FetchRequest request{
       .max_wait_ms = 1000,
-      .max_bytes = 1,
+      .max_bytes = max_size,
       .topics = {{.name = id.topic, .partitions = {{.index = id.index, .fetch_offset = offset}}}}};
-  std::optional<RecordIdentity> identity;
-  TRY(client_.run_with_retries([&]() -> Result<> {
+  request.topics.at(0).partitions.at(0).max_bytes = max_size;
+  return client_.run_with_retries([&]() -> Result<> {
     const auto response =
         TRY(client_.call_broker(TRY(client_.find_leader(id.topic, id.index)), request));
     TRY(check_kafka_error(response.error, "fetch"));
     const auto& result = response.topics.at(0).partitions.at(0);
     if (result.error == protocol::kOffsetOutOfRange) return {};
     TRY(check_kafka_error(result.error, id.describe_partition()));
-    return partition::for_each_record(result.records, [&](const partition::Record& record) {
+    return on_batches(result.records);
+  });
+}
+
+Result<CopyExtent> TargetCluster::fetch_extent(const PartitionId& id, std::int64_t offset,
+                                               bool is_renumbered) {
+  constexpr std::int32_t kMaxExtentSize = std::int32_t{1} << 20U;
+  CopyExtent extent{.start_offset = offset, .end_offset = offset};
+  TRY(fetch_batches(id, offset, kMaxExtentSize, [&](Bytes batches) -> Result<> {
+    while (const auto batch = storage::parse_batch(batches)) {
+      extent.end_offset = batch->get_end_offset().value;
+      extent.size += static_cast<std::int64_t>(batch->get_size());
+      batches = batches.subspan(batch->get_size());
+    }
+    return {};
+  }));
+  if (extent.size > 0) {
+    extent.source_end = extent.end_offset;
+    if (is_renumbered)
+      extent.source_end = TRY(fetch_identity(id, extent.end_offset - 1, true)).source_offset + 1;
+    return extent;
+  }
+  const PartitionOffsets starts = TRY(client_.list_offsets(id.topic, protocol::kEarliestTimestamp));
+  if (std::cmp_less(id.index, starts.size())) extent.end_offset = starts.at(id.index);
+  if (extent.end_offset > offset) return extent;
+  return make_error(ErrorCode::kUnavailable, "{} of the target has no batch at offset={}",
+                    id.describe_partition(), offset);
+}
+
+Result<RecordIdentity> TargetCluster::fetch_identity(const PartitionId& id, std::int64_t offset,
+                                                     bool is_renumbered) {
+  std::optional<RecordIdentity> identity;
+  TRY(fetch_batches(id, offset, 1, [&](Bytes batches) {
+    return partition::for_each_record(batches, [&](const partition::Record& record) {
       if (record.offset.value != offset) return;
       identity = is_renumbered ? identify_renumbered_record(record) : identify_record(record);
     });

@@ -15,6 +15,15 @@ struct PartitionRange {
   std::int64_t end = 0;
 };
 
+// Consecutive batches of the target, with the offsets [start_offset, end_offset).
+struct CopyExtent {
+  std::int64_t start_offset = 0;
+  std::int64_t end_offset = 0;
+  // The source's offsets of their records are below it.
+  std::int64_t source_end = 0;
+  std::int64_t size = 0;
+};
+
 // Returns kUnavailable if the partition is not a mirror target, which it may not have learned yet.
 Result<> check_append_result(const PartitionId& id,
                              const protocol::ProducePartitionResponse& result);
@@ -38,6 +47,8 @@ class TargetCluster {
   // Returns kUnavailable if the partition does not hold offset.
   Result<RecordIdentity> fetch_identity(const PartitionId& id, std::int64_t offset,
                                         bool is_renumbered);
+  // Returns some batches from offset on or, if offset is deleted, the deleted range with size 0.
+  Result<CopyExtent> fetch_extent(const PartitionId& id, std::int64_t offset, bool is_renumbered);
   // Sends mirrored records (partition/mirrored_batches.h). No result has a retriable error.
   MirrorResult<AppendResults> append_records(std::map<PartitionId, Buffer> records);
 
@@ -56,6 +67,9 @@ class TargetCluster {
   Result<> store_mirror_commits(const std::string& group, const GroupCommits& commits);
 
  private:
+  // Calls on_batches with the response, unless offset is out of range.
+  Result<> fetch_batches(const PartitionId& id, std::int64_t offset, std::int32_t max_size,
+                         absl::FunctionRef<Result<>(Bytes)> on_batches);
   Result<bool> send_commits(protocol::OffsetCommitRequest request);
 
   KafkaClient client_;

@@ -5,8 +5,8 @@
 // librdkafka decompresses the source's batches, and does not report their codec.
 namespace vrlog::cli {
 
-// The codec of a topic's copied batches. No value means any codec that keeps the copy as small as
-// the source, because retention.bytes would otherwise delete records that the source retains.
+// The codec of a topic's copied batches. No value means any codec that keeps the copy about as
+// small as the source, so that retention.bytes need not be raised.
 using CodecRequirement = std::optional<partition::Compression>;
 
 Result<partition::Compression> parse_compression(const std::string& text);

@@ -78,7 +78,7 @@ MirrorResult<TopicSizes> TopicSynchronizer::prepare_topics() {
   return target_sizes;
 }
 
-Result<TopicSizes> TopicSynchronizer::sync_topics(const ProtectedLimits& protected_limits) {
+MirrorResult<TopicSizes> TopicSynchronizer::sync_topics(const ProtectedLimits& protected_limits) {
   // A request to the source can take long, and a promoted topic must not change.
   const std::map<std::string, Json> targets = TRY(list_targets());
   std::erase_if(source_sizes_, [&](const auto& entry) {
@@ -88,7 +88,12 @@ Result<TopicSizes> TopicSynchronizer::sync_topics(const ProtectedLimits& protect
   for (const auto& [name, partition_count] : source_sizes_) {
     if (protected_limits.contains(name))
       remove_shorter_retention(targets.at(name), protected_limits.at(name));
-    TRY(alter_target(targets.at(name), partition_count, source_settings_.at(name)));
+    const Json& target = targets.at(name);
+    const auto alter_topic = [&](Properties settings) {
+      return alter_target(target, partition_count, std::move(settings));
+    };
+    TRY(attach_topic(name, context_.retention_guard.apply_settings(
+                               target, source_settings_.at(name), alter_topic)));
   }
   return source_sizes_;
 }

@@ -14,7 +14,7 @@ class TopicSynchronizer {
   MirrorResult<TopicSizes> prepare_topics();
   // Applies what prepare_topics has read, so the source must be verified between the two calls.
   // Returns the resulting sizes of the topics that are still targets.
-  Result<TopicSizes> sync_topics(const ProtectedLimits& protected_limits);
+  MirrorResult<TopicSizes> sync_topics(const ProtectedLimits& protected_limits);
   // Returns whether a topic that was still to be copied is now promoted.
   Result<bool> remove_promoted_topics();
   // Returns the topics that are still to be copied.

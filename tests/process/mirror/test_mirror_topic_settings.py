@@ -9,7 +9,6 @@ from kafka.protocol.fetch import FetchRequest
 from harness.commands import wait_until
 from harness.mirroring import TOPIC, Follower, get_refusal, make_lines, run_mirror
 from harness.mock_kafka import MockLog
-from harness.symptoms import check_symptom
 
 CODECS = ["none", "gzip", "snappy", "lz4", "zstd"]
 ATTRIBUTES_POSITION = 22
@@ -95,20 +94,67 @@ def test_higher_limit_keeps_a_larger_copy(source, target):
     assert len(target.consume_lines(TOPIC)) == record_count
 
 
-@pytest.mark.bug(1941)
-@pytest.mark.known_bug(1941)
-def test_copy_of_large_compressed_batches_is_complete(source, target, connect_client):
-    def is_retention_settled():
-        batch = read_batch(client, 0)
-        return not batch or int.from_bytes(batch[RECORD_COUNT_SLICE], "big") > 1
+def get_limit(cluster):
+    return int(get_settings(cluster)["retention.bytes"])
 
+
+def check_complete_copy(target, client, record_count):
+    """Retention runs later, so the limit must also hold every batch."""
+    assert len(target.consume_lines(TOPIC)) == record_count
+    offset = copy_size = 0
+    while offset < record_count:
+        batch = read_batch(client, offset)
+        assert batch, f"offset={offset} is deleted"
+        offset += int.from_bytes(batch[RECORD_COUNT_SLICE], "big")
+        copy_size += len(batch)
+    assert copy_size <= get_limit(target) <= 2 * copy_size
+
+
+@pytest.mark.bug(1941)
+@pytest.mark.parametrize("options", [[], ["--renumber"], ["--compression=none"]])
+def test_copy_of_large_compressed_batches_is_complete(source, target, connect_client, options):
     record_count = produce_repetitive_records(source)
-    run_mirror(source, target)
+    notices = run_mirror(source, target, *options).stderr
     client = connect_client(target, 1)
-    wait_until(is_retention_settled, "retention to delete a copy with one record in each batch")
-    assert len(source.consume_lines(TOPIC)) == record_count
-    with check_symptom():
-        assert len(target.consume_lines(TOPIC)) == record_count
+    check_complete_copy(target, client, record_count)
+    assert "the mirror raises it" in notices
+    # A new process measures the existing copy, and neither lowers nor raises its limit.
+    limit = get_limit(target)
+    source.produce_lines(TOPIC, ["value"])
+    run_mirror(source, target, *options)
+    assert get_limit(target) == limit
+    check_complete_copy(target, client, record_count + 1)
+
+
+@pytest.mark.bug(1941)
+def test_limit_of_config_option_is_not_raised(source, target):
+    produce_repetitive_records(source)
+    for _ in range(2):
+        assert "would delete records" in get_refusal(source, target,
+                                                     "--config=retention.bytes=1MiB")
+    assert get_limit(target) == 1 << 20
+
+
+@pytest.mark.bug(1941)
+def test_lower_limit_holds_the_existing_copy(source, target, connect_client):
+    record_count = produce_repetitive_records(source)
+    source.run_admin("topic", "alter", TOPIC, "--config=retention.bytes=64MiB")
+    run_mirror(source, target)
+    assert "would delete records" in get_refusal(source, target, "--config=retention.bytes=1MiB")
+    assert get_limit(target) == 64 << 20
+    source.run_admin("topic", "alter", TOPIC, "--config=retention.bytes=1MiB", "--force")
+    run_mirror(source, target)
+    check_complete_copy(target, connect_client(target, 1), record_count)
+
+
+@pytest.mark.bug(1941)
+def test_raised_limit_ends_with_the_records_in_the_source(source, target):
+    produce_repetitive_records(source)
+    with Follower(source, target) as follower:
+        follower.wait_for_report(lambda report: report["lag"] == 0)
+        assert get_limit(target) > 1 << 20
+        source.run_admin("topic", "alter", TOPIC, "--config=retention.ms=1000", "--force")
+        wait_until(lambda: get_limit(target) == 1 << 20, "the source's limit")
 
 
 @pytest.mark.bug(5201)
