@@ -146,9 +146,10 @@ class ProtocolGroups final : public SourceGroups {
 
   // A source omits the groups that the user may not describe, and reports no error for them.
   Result<std::string> probe_rights(const GroupListing& listing) {
-    // Only a right on all groups covers a random ID. Any broker checks it before the coordinator.
-    const protocol::DescribeGroupsRequest request{
-        {fmt::format("{:08x}.vrlog-mirror-probe", std::random_device()())}};
+    // Only a right on all groups covers two random IDs without a common prefix. Any broker checks
+    // it before the coordinator.
+    const std::string probe_id = fmt::format("{:08x}.vrlog-mirror-probe", std::random_device()());
+    const protocol::DescribeGroupsRequest request{{probe_id, "~" + probe_id}};
     for (const auto& group : TRY(client_.call_any_broker(request)).groups) {
       if (group.error == protocol::kGroupAuthorizationFailed)
         return "the source's user may not describe every group";

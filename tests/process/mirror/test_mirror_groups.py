@@ -46,10 +46,10 @@ def test_group_id_that_is_not_utf8_is_reported(source, target, connect_client):
 
 
 @pytest.mark.bug(2201)
-@pytest.mark.parametrize("grant, cause", [
-    ([], "may not describe every group"), (["--prefix=a"], "may not describe every group"),
-    (["--prefix="], None)])
-def test_hidden_groups_are_reported(start_cluster, target, tmp_path, grant, cause):
+@pytest.mark.parametrize("prefixes, cause", [
+    ([], "may not describe every group"), (["a"], "may not describe every group"),
+    (list("0123456789acdef"), "may not describe every group"), ([""], None)])
+def test_hidden_groups_are_reported(start_cluster, target, tmp_path, prefixes, cause):
     source = start_cluster(1, kafka_security_protocol="SASL_PLAINTEXT")
     (password_file := tmp_path / "password").write_text("test-password")
     source.create_topic(TOPIC, 1, 1)
@@ -60,14 +60,15 @@ def test_hidden_groups_are_reported(start_cluster, target, tmp_path, grant, caus
         source.run_admin("user", "grant", "app", "read", "--resource=group", "--name", group)
         source.run_client("group", "reset", group, "--create", "--topic", TOPIC, "--to=0",
                           "--user=app", "--password-file", password_file)
-    if grant:
-        source.run_admin("user", "grant", "mirror", "read", "--resource=group", *grant)
+    for prefix in prefixes:
+        source.run_admin("user", "grant", "mirror", "read", "--resource=group",
+                         f"--prefix={prefix}")
     options = ["--from-user=mirror", "--from-password-file", password_file]
     if cause:
         assert cause in get_refusal(source, target, *options)
         options.append("--listed-groups")
     run_mirror(source, target, *options)
-    assert read_commits(target, "audit") == ({0: 0} if grant else {})
+    assert read_commits(target, "audit") == ({0: 0} if prefixes else {})
     assert read_commits(target, "billing") == ({} if cause else {0: 0})
 
 
