@@ -80,8 +80,9 @@ TEST_P(Trim, PreviewOmitsThePrefixThatHasExpired) {
   };
   EXPECT_EQ(preview_limit(kFirstLimit).record_count, 0);
   EXPECT_EQ(preview_limit(kFirstLimit).size, 0);
-  EXPECT_NEAR(preview_limit(kMiB / 4).size, 5 * kMiB / 4, kValueSize);
-  EXPECT_NEAR(preview_limit(kMiB / 4).record_count, 20, 4);
+  constexpr std::int64_t kSecondLimit = kMiB / 4;
+  EXPECT_NEAR(preview_limit(kSecondLimit).size, 5 * kSecondLimit, kValueSize);
+  EXPECT_NEAR(preview_limit(kSecondLimit).record_count, 20, 4);
   EXPECT_NEAR(preview_limit(0).size, kFirstLimit, kValueSize);
 }
 

@@ -1,1 +1,1 @@
-vrlog_add_unit_test(storage vrlog_storage vrlog_environment)
+vrlog_add_unit_test(storage vrlog_storage vrlog_environment SHARD_COUNT 12)

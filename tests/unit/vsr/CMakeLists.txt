@@ -1,1 +1,1 @@
-vrlog_add_unit_test(vsr vrlog_vsr)
+vrlog_add_unit_test(vsr vrlog_vsr SHARD_COUNT 4)
