@@ -83,8 +83,8 @@ struct DataDirectory {
   bool is_restored = false;
   // The node record announces a restore that the replicas do not show yet.
   bool has_pending_restore = false;
-  // This boot has inspected another volume, which has failed since. Its node record may be newer.
-  bool has_lost_sibling = false;
+  // The node may have booted on another volume without this one, and replaced node.disk_id.
+  bool may_have_retired_id = false;
   NodeRecord node;
   // Empty while node.next_shard_count is set.
   std::vector<RecoveredShard> shards;

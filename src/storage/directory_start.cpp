@@ -74,8 +74,8 @@ class DirectoryStarter {
     std::map<std::uint64_t, VolumeRecord> absent_volumes = node_.volumes.records;
     for (const DataDirectory& directory : directories_) {
       if (directory.is_empty) continue;
-      if (directory.is_restored || directory.has_lost_sibling || has_unknown_replica(directory) ||
-          directory.node.disk_id != node_.disk_id)
+      if (directory.is_restored || directory.may_have_retired_id ||
+          has_unknown_replica(directory) || directory.node.disk_id != node_.disk_id)
         return true;
       absent_volumes.erase(directory.node.directory_id);
     }

@@ -19,6 +19,7 @@ Result<> consult_witness(io::Disk& disk, DataDirectory& directory, RecoveredShar
   ShardImage& image = *shard.image;
   if (image.is_restored) return {};
   const ShardWitness& witness = image.table->get_witness();
+  directory.may_have_retired_id |= witness.has_missed_boot(image.directory_id);
   const bool is_closed = image.record.wal.phase == WalPhase::kClosed;
   const WitnessVerdict verdict =
       witness.compare_positions(TRY(read_positions(disk, image)), directory.node.format_floor,

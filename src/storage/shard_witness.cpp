@@ -111,6 +111,13 @@ std::string ShardWitness::find_missing_write(const ShardPositions& files) const 
   return {};
 }
 
+// A formatted record table has a sequence above 0, so every release then finds no proof.
+void ShardWitness::record_missed_boot() { store_word(kStartedSequenceWord, 0); }
+
+bool ShardWitness::has_missed_boot(std::uint64_t directory_id) const {
+  return has_positions(directory_id) && load_word(kStartedSequenceWord) == 0;
+}
+
 void ShardWitness::clear_proofs() {
   store_word(kFoundingProofWord, 0);
   for (std::size_t index = 0; get_stamp_word(index) < words_.size(); ++index)

@@ -86,6 +86,10 @@ class ShardWitness {
   // Returns the ShardPositions::wal_position up to which all writes have completed, or 0.
   WalPosition get_completed_wal_position(std::uint64_t directory_id) const;
 
+  // The node boots without this directory. Until record_positions, no verdict is kCurrent.
+  void record_missed_boot();
+  bool has_missed_boot(std::uint64_t directory_id) const;
+
   // Forgets the fresh replicas and the founding proof.
   void clear_proofs();
   // Forgets what it has about each slot's replica.

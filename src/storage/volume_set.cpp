@@ -4,6 +4,7 @@
 #include "format/features.h"
 #include "storage/resharding.h"
 #include "storage/shard_recovery.h"
+#include "storage/shard_witness.h"
 
 namespace vrlog::storage {
 namespace {
@@ -43,6 +44,25 @@ Result<> apply_shard_count(io::EventLoop& loop, std::vector<DataDirectory>& dire
   return {};
 }
 
+// A volume that has booted alone lists no other, although one of them can have replaced its DiskId
+// since. The control group would take the retired ID for a restore, so the boot replaces it too.
+// has_lost_volume says that a volume has failed after this boot had inspected it.
+void account_for_absent_volumes(VolumeSet& volumes, bool has_lost_volume) {
+  std::vector<DataDirectory>& directories = volumes.directories;
+  DataDirectory& first = directories.front();
+  // Without a witness, any absent volume may have served. Older formats detect a restore only for
+  // an unchanged DiskId, and that takes precedence.
+  const bool suspects_missed_boot = !volumes.failures.empty() && !first.has_proof() &&
+                                    has_feature(first.node.format_level, Feature::kVolumePositions);
+  first.may_have_retired_id |= has_lost_volume || suspects_missed_boot;
+  if (std::ranges::any_of(directories, &DataDirectory::may_have_retired_id))
+    discard_proofs(directories, "the node may have booted on another data directory");
+  // A boot with a proof keeps its DiskId.
+  if (first.has_proof()) return;
+  for (const auto& [path, error] : volumes.failures)
+    ShardWitness(first.options.volatile_memory, path, 0).record_missed_boot();
+}
+
 // Returns false if the volumes must be inspected again. An error of one volume sets failed_path.
 Result<bool> attempt_start(io::EventLoop& loop, std::vector<DataDirectory>& directories,
                            absl::FunctionRef<Result<>(const DataDirectory&)> check,
@@ -74,11 +94,7 @@ Result<VolumeSet> start_volumes(io::EventLoop& loop, const DirectoryOptions& opt
   bool has_lost_volume = false;
   while (true) {
     VolumeSet volumes = TRY(inspect_volumes(loop.get_disk(), options, paths, failures));
-    if (has_lost_volume) {
-      // The remaining volumes need not list the lost one, which may have replaced their DiskId.
-      for (DataDirectory& directory : volumes.directories) directory.has_lost_sibling = true;
-      discard_proofs(volumes.directories, "a data directory has failed during this boot");
-    }
+    account_for_absent_volumes(volumes, has_lost_volume);
     std::string failed_path;
     const Result<bool> is_started =
         attempt_start(loop, volumes.directories, check, prepare, failed_path);

@@ -74,6 +74,13 @@ class VolumeRestore : public testing::Test {
                 HasSubstr("confirm-restore"));
   }
 
+  void fail_volume(const std::string& path) {
+    node.machine.set_disk_hook([path](const environment::DiskOperation& operation) {
+      return operation.path.starts_with(path) ? environment::DiskFault::kError
+                                              : environment::DiskFault::kNone;
+    });
+  }
+
   void set_isolated(bool is_isolated) {
     for (const int index : {1, 2, 3}) cluster.set_partitioned(4, index, is_isolated);
   }
@@ -146,6 +153,44 @@ TEST_F(VolumeRestore, OfOneSnapshotIsDetectedEachTimeAndThenAccepted) {
     EXPECT_EQ(reboot_node(), 0);
     append_record("events");
   }
+}
+
+// Bug 4851. The second boot retires the DiskId of the first, and the third is on that volume again.
+TEST_F(VolumeRestore, IsNotSuspectedAfterRestartsOnAlternatingVolumes) {
+  for (const std::string& path : {other_path, restored_path, other_path}) {
+    node.kill_process();
+    fail_volume(path);
+    node.start_process();
+    world.run_for(20s);
+    ASSERT_FALSE(node.exit_error) << node.exit_error->message;
+  }
+  node.accept_clients();
+  append_record("events");
+}
+
+TEST_F(VolumeRestore, IsNotSuspectedAfterRebootsOnAlternatingVolumes) {
+  finalize_format();
+  for (const std::string& path : {other_path, restored_path, other_path}) {
+    node.machine.power_off();
+    fail_volume(path);
+    ASSERT_EQ(reboot_node(), 0);
+  }
+  append_record("events");
+}
+
+TEST_F(VolumeRestore, OfTheRemainingVolumeIsDetectedAtFormat7) {
+  node.machine.power_off();
+  fail_volume(other_path);
+  ASSERT_EQ(reboot_node(), 0);
+  expect_detected_restore(take_outdated_snapshot());
+}
+
+TEST_F(VolumeRestore, OfTheRemainingVolumeIsDetectedDespiteItsNewDiskId) {
+  finalize_format();
+  node.machine.power_off();
+  fail_volume(other_path);
+  ASSERT_EQ(reboot_node(), 0);
+  expect_detected_restore(take_outdated_snapshot());
 }
 
 TEST_F(VolumeRestore, IsNotSuspectedAfterAnAbsenceOrARevert) {

@@ -221,8 +221,8 @@ TEST_F(LostVolume, OtherVolumeDetectsARollbackAcrossAReboot) {
   expect_wait_for_node_2();
 }
 
-// "/disk-1" matches its witness, but lacks the record that the node acknowledged on "/disk-2".
-TEST_F(Volumes, AlternatingBootsAreDetectedAsARollback) {
+// "/disk-1" is unchanged, but lacks the record that the node acknowledged on "/disk-2".
+TEST_F(Volumes, AlternatingBootsFormNoMajority) {
   const auto boot_without_volume = [&](const std::string& path) {
     node.kill_process();
     inject_errors(path);
@@ -236,9 +236,6 @@ TEST_F(Volumes, AlternatingBootsAreDetectedAsARollback) {
   }
   append_without_node_3();
   boot_without_volume("/disk-2");
-  start_nodes({3});
-  wait_until([&] { return node.exit_error.has_value(); }, "the exit");
-  EXPECT_THAT(node.exit_error->message, HasSubstr("has lost completed writes"));
   expect_wait_for_node_2();
 }
 
