@@ -28,6 +28,25 @@ TEST_F(Segments, UseBarelyMoreThanBatchBytesAndFewWrites) {
   EXPECT_EQ(replica.cache->get_open_file_count(), 0);
 }
 
+// One block of the burst has enough capacity to cause write pressure, as those of hundreds of logs
+// have with the default options.
+TEST_F(Segments, SmallAppendsAfterBurstCauseNoWrites) {
+  TestReplica replica(world, "default", {.write_buffer_size = 128 << 10});
+  replica.cache->defer_small_writes();
+  replica.set_config({});
+  replica.start_view();
+  replica.append_batches(400);
+  ASSERT_TRUE(replica.write_checkpoint());
+  const std::uint64_t expected_write_count = replica.cache->get_statistics().write_count;
+  for (int count = 0; count < 40; ++count) {
+    replica.append_batches(1);
+    world.run_for(10ms);
+  }
+  EXPECT_EQ(replica.cache->get_statistics().write_count, expected_write_count);
+  ASSERT_TRUE(replica.write_checkpoint());
+  EXPECT_EQ(replica.read_stored_batches(), replica.get_committed_batches());
+}
+
 TEST_F(Segments, BootReadsAndChangesNoFile) {
   primary.append_batches(300);
   ASSERT_TRUE(primary.write_checkpoint());
