@@ -1,4 +1,4 @@
-"""Processes that outlive a command, and the sampling of their resource usage."""
+"""Processes that outlive a command."""
 
 import contextlib
 import os
@@ -9,7 +9,8 @@ import time
 from pathlib import Path
 
 from fleet.plan import Machine, append_json_line
-from suite.processes import poll_until, read_cpu_seconds, read_peak_resident_mib
+from fleet.usage import sample_usage
+from suite.processes import poll_until
 
 
 def spawn_process(machine: Machine, name: str, *arguments: object) -> subprocess.Popen[bytes]:
@@ -50,17 +51,10 @@ def start_monitor(machine: Machine) -> None:
 
 
 def monitor_usage(machine: Machine) -> None:
-    """Sample CPU time and memory each second. `start` runs this in the background."""
+    """Sample CPU time, disk time and memory each second. `start` runs this in the background."""
     while machine.work_directory.exists():
-        user, nice, system, _, _, interrupt, soft_interrupt, steal = map(
-            int, Path("/proc/stat").read_text().split()[1:9])
-        busy_ticks = user + nice + system + interrupt + soft_interrupt
         if pid := find_process(machine, "node" if machine.is_server else "load"):
             # The process may exit between two reads.
             with contextlib.suppress(OSError, IndexError):
-                append_json_line(machine.work_directory / "usage.jsonl", {
-                    "time": round(time.time(), 3), "pid": pid, "process_s": read_cpu_seconds(pid),
-                    "machine_s": busy_ticks / os.sysconf("SC_CLK_TCK"),
-                    "stolen_s": steal / os.sysconf("SC_CLK_TCK"),
-                    "resident_mib": round(read_peak_resident_mib(pid))})
+                append_json_line(machine.work_directory / "usage.jsonl", sample_usage(pid))
         time.sleep(1)

@@ -5,13 +5,15 @@ import json
 import statistics
 from collections import Counter, defaultdict
 from collections.abc import Iterable
-from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
 from fleet.histogram import compute_quantiles, merge_histograms
 from fleet.plan import load_plan
+from fleet.roofline import NODE_HISTOGRAMS
+from fleet.roll_stages import summarize_roll
 from fleet.table import format_phases
+from fleet.usage import summarize_usage
 from suite.processes import BenchmarkError
 
 # A view that a node starts to lead within this time after its upgrade is part of the upgrade.
@@ -72,7 +74,7 @@ def write_windows(plan_directory: Path, results_directory: Path, windows: Path) 
 def summarize_roofline(events: list[Any]) -> dict[str, Any]:
     summary: dict[str, Any] = {
         key: compute_quantiles(merge_histograms(event[key] for event in events))
-        for key in ("round_trip", "write")}
+        for key in ("round_trip", "write", *NODE_HISTOGRAMS)}
     return summary | {key: round(2 * summary["round_trip"][key] + summary["write"][key], 3)
                       for key in ("p50_ms", "p99_ms")}
 
@@ -88,25 +90,6 @@ def summarize_appends(summaries: list[Any]) -> dict[str, Any]:
             summary["longest_consumer_stall_ms"] or 0 for summary in summaries),
         "median_lateness_p99_ms": statistics.median_high(
             summary["lateness"]["p99_ms"] or 0 for summary in summaries)}
-
-
-def summarize_usage(results: list[Any], start: float, end: float) -> dict[str, Any]:
-    """Returns the cores that the process and its machine used, and that the hypervisor stole."""
-    cores = defaultdict(list)
-    for result in results:
-        pairs = [(first, second) for first, second in pairwise(result["usage"])
-                 if start <= first["time"] and second["time"] <= end
-                 and first["pid"] == second["pid"]]
-        totals = {key: sum(second[key] - first[key] for first, second in pairs)
-                  for key in ("time", "process_s", "machine_s", "stolen_s")}
-        for name in ("process", "machine", "stolen") if pairs else ():
-            cores[f"{name}_cores"].append(totals[f"{name}_s"] / totals["time"])
-        if pairs:
-            cores["peak_machine_cores"].append(max(
-                (second["machine_s"] - first["machine_s"]) / (second["time"] - first["time"])
-                for first, second in pairs))
-    return {name: {"mean": round(statistics.mean(values), 3), "max": round(max(values), 3)}
-            for name, values in cores.items()}
 
 
 def list_clients(generators: list[Any], name: str) -> list[Any]:
@@ -150,10 +133,8 @@ def summarize_phases(servers: list[Any], generators: list[Any],
         phases[label]["appends_per_second"] = sum(
             row["appends_per_second"] for load in loads for row in load["summaries"]
             if row["label"] == label)
-    for label, rolls in group_rows(list_events(servers, "roll")).items():
-        duration_s = max(roll["end"] for roll in rolls) - min(roll["request"] for roll in rolls)
-        if label in phases:
-            phases[label] |= {"node_count": len(rolls), "duration_s": round(duration_s, 1)}
+    for label in group_rows(list_events(servers, "roll")).keys() & phases.keys():
+        phases[label] |= summarize_roll(servers, label, control_hosts)
     return dict(sorted(phases.items(), key=lambda item: float(item[1]["start"])))
 
 

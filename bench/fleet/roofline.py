@@ -2,20 +2,49 @@
 
 import mmap
 import os
+import re
 import socket
+import ssl
 import threading
 import time
+import urllib.request
 from collections.abc import Callable
 from pathlib import Path
 
 from fleet.histogram import Histogram, widen_buckets
-from fleet.plan import ECHO_PORT_OFFSET, Machine, sleep_until
+from fleet.plan import ADMIN_PORT_OFFSET, ECHO_PORT_OFFSET, Machine, sleep_until
 from suite.roofline import REQUEST, RESPONSE
 
 BLOCK_SIZE = 4096
 BLOCK_COUNT = 2048
 SAMPLE_INTERVAL_S = 0.002
 CONNECT_TIMEOUT_S = 30
+NODE_HISTOGRAMS = ("append_latency", "wal_write_latency")
+
+
+def scrape_metrics(machine: Machine) -> str:
+    context = ssl.create_default_context(cafile=machine.plan_directory / "ca.crt")
+    context.load_cert_chain(machine.plan_directory / "admin.crt",
+                            machine.plan_directory / "admin.key")
+    address = machine.plan.format_addresses([machine.host], ADMIN_PORT_OFFSET)
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}),
+                                         urllib.request.HTTPSHandler(context=context))
+    with opener.open(f"https://{address}/metrics", timeout=CONNECT_TIMEOUT_S) as response:
+        return str(response.read().decode())
+
+
+def subtract_histograms(name: str, earlier_metrics: str, later_metrics: str) -> Histogram:
+    """Returns the samples that the node has added to one histogram between two scrapes."""
+    pattern = re.compile(rf'^vrlog_{name}_seconds_bucket{{le="([\d.e-]+)"}} (\d+)', re.MULTILINE)
+    histogram: Histogram = []
+    lower_count = 0
+    for (bound, earlier), (_, later) in zip(pattern.findall(earlier_metrics),
+                                            pattern.findall(later_metrics)):
+        count = int(later) - int(earlier)
+        if count > lower_count:
+            histogram.append((float(bound) * 1000, count - lower_count))
+        lower_count = count
+    return histogram
 
 
 def sample_latency(operation: Callable[[int], object], duration_s: float) -> Histogram:
@@ -63,12 +92,16 @@ def connect_with_retries(address: tuple[str, int]) -> socket.socket:
 
 def measure_roofline(machine: Machine, volume: Path, label: str, start_time: float,
                      duration: float) -> None:
-    """Measure round trips to the next server, and then durable 4 KiB writes."""
+    """Measure round trips to the next server, and then durable 4 KiB writes.
+
+    The result includes the node's own latencies of appends and WAL writes in that time.
+    """
     plan = machine.plan
     listener = socket.create_server(plan.get_listen_address(machine.host, ECHO_PORT_OFFSET))
     responder = threading.Thread(target=answer_requests, args=[listener], daemon=True)
     responder.start()
     next_host = list(plan.servers)[plan.get_node_id(machine.host) % len(plan.servers)]
+    earlier_metrics = scrape_metrics(machine)
     sleep_until(start_time)
     with connect_with_retries(plan.get_address(next_host, ECHO_PORT_OFFSET)) as connection:
         def exchange_request(_: int) -> None:
@@ -78,5 +111,8 @@ def measure_roofline(machine: Machine, volume: Path, label: str, start_time: flo
 
         round_trips = sample_latency(exchange_request, duration)
     responder.join(CONNECT_TIMEOUT_S + duration)
-    machine.record_event("roofline", label=label, round_trip=round_trips,
-                         write=measure_writes(volume / f"roofline-{machine.host}", duration))
+    writes = measure_writes(volume / f"roofline-{machine.host}", duration)
+    later_metrics = scrape_metrics(machine)
+    machine.record_event("roofline", label=label, round_trip=round_trips, write=writes, **{
+        name: subtract_histograms(name, earlier_metrics, later_metrics)
+        for name in NODE_HISTOGRAMS})

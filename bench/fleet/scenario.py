@@ -11,7 +11,7 @@ from fleet.plan import Machine, sleep_until
 from suite.processes import BenchmarkError
 
 STEP_NAMES = ("roll-control", "rebalance", "roll", "rollback", "completion", "finalize",
-              "second-roll", "silent-rack", "slow-node", "overload")
+              "second-roll", "silent-rack", "slow-node", "overload", "overload-roll")
 OVERLOAD_FACTOR = 3
 
 
@@ -102,10 +102,11 @@ def run_scenario(machine: Machine, target_binary: Path, second_binary: Path, ben
         "rollback": build_roll("rollback", machine.binary, 2, 0, roll_s / 3),
         "completion": build_roll("completion", target_binary, 1, rack_interval / 2, roll_s / 2),
         "finalize": Step("last server", partial(cluster.finalize_upgrade, machine), 2 * gap),
-        "second-roll": build_roll("second-roll", second_binary, 1, rack_interval, roll_s),
+        "second-roll": build_roll("second-roll", second_binary, 1, 0, roll_s),
         "silent-rack": build_fault("silent-rack", fault, rack),
         "slow-node": build_fault("slow-node", "slow", hosts[len(hosts) // 2]),
-        "overload": Step("generators", raise_load, 3 * gap + duration)}
+        "overload": Step("generators", raise_load, 3 * gap + duration),
+        "overload-roll": build_roll("overload-roll", target_binary, 1, rack_interval, roll_s)}
     run_steps(machine, {"steady": Step("generators", partial(start_load, "steady", 1), duration),
                         **{name: available_steps[name] for name in steps},
                         "stop": Step("generators", stop_load, 0)}, start_time or time.time(), gap)

@@ -10,6 +10,7 @@ from typing import Any
 from fleet.background import find_process, spawn_process, start_monitor
 from fleet.plan import (ADMIN_PORT_OFFSET, KAFKA_PORT_OFFSET, PEER_PORT_OFFSET, Machine,
                         sleep_until)
+from fleet.roll_stages import PERMIT_WAIT_MESSAGE, STAGE_END_MESSAGES
 from suite.processes import BenchmarkError, capture_output, poll_until
 
 LOG_FIELD_PATTERN = re.compile(r'(\w+)=("(?:[^"\\]|\\.)*"|\S*)')
@@ -96,10 +97,19 @@ def roll_node(machine: Machine, target_binary: Path, label: str, every: int,
     end_time = time.time()
     steps = [entry for entry in read_log(machine)
              if entry["event"] == "upgrade_progress" and entry["time"] >= request_time]
-    drain_time = min(step["time"] for step in steps if step["step"] == '"handing over primaries"')
+
+    def list_steps(prefix: str) -> list[Any]:
+        return [step for step in steps if step["step"].startswith(f'"{prefix}')]
+
+    stage_ends = {"preflight": steps[1]["time"],
+                  **{stage: list_steps(message)[0]["time"]
+                     for stage, message in STAGE_END_MESSAGES.items()}, "catch-up": end_time}
+    obstacles = {re.sub(r"\d+", "N", step["step"].strip('"').removeprefix(PERMIT_WAIT_MESSAGE))
+                 for step in list_steps(PERMIT_WAIT_MESSAGE)}
     # The wait for a permit disturbs no client, so it belongs to neither window.
-    machine.record_event("preflight", label=label, start=request_time, end=steps[1]["time"])
-    machine.record_event("roll", label=label, request=request_time, start=drain_time, end=end_time)
+    machine.record_event("preflight", label=label, start=request_time, end=stage_ends["preflight"])
+    machine.record_event("roll", label=label, request=request_time, start=stage_ends["permit"],
+                         end=end_time, stage_ends=stage_ends, obstacles=sorted(obstacles))
 
 
 def collect_server(machine: Machine, output_directory: Path) -> None:

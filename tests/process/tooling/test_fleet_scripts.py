@@ -56,6 +56,7 @@ def test_roll_and_rack_failure_give_a_merged_report(fleet, second_binary):
     start_time = time.time() + 3
     fleet.run_on_hosts("load", "--label", "steady", "--rates", 100, "--duration", 2,
                        "--start-time", start_time, "--background")
+    fleet.run_on_hosts("roofline", "--label", "loaded", "--duration", 0.2)
     fleet.run_on_hosts("roll", "--label", "roll", "--target-binary", second_binary,
                        "--start-time", time.time() + 2)
     fleet.run_on_hosts("roll", "--label", "rollback", "--target-binary", VRLOG, "--every", 2,
@@ -98,6 +99,11 @@ def test_roll_and_rack_failure_give_a_merged_report(fleet, second_binary):
     node_counts = [phases[label]["node_count"] for label in ("roll", "rollback", "completion")]
     assert node_counts == [4, 2, 2]
     assert 0 < phases["roll"]["p50_ms"] <= phases["roll"]["max_ms"] <= report["total"]["max_ms"]
+    finish_times = [stage["finished_s"]["last"] for stage in phases["roll"]["stages"].values()]
+    assert len(finish_times) == 5 and finish_times == sorted(finish_times)
+    assert finish_times[-1] == phases["roll"]["duration_s"]
+    assert phases["roll"]["servers"]["machine"]["mean"] > 0
+    assert report["rooflines"]["loaded"]["append_latency"]["p50_ms"] > 0
     assert "burst" in phases and "none" not in phases
     assert report["rooflines"]["idle"]["p99_ms"] > 0
     power_cut = report["power_cut"]
