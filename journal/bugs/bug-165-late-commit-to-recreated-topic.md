@@ -1,4 +1,4 @@
-# Bug 165: a late commit for a deleted topic is stored for its successor (partly open)
+# Bug 165: a late commit for a deleted topic is stored for its successor (a limit without epochs)
 
 - **Found by** the `takeovers` tester.
 - **Symptom:** A librdkafka consumer had read 20 records. The topic was deleted and created again, and the consumer then committed. The group's next consumer read 30 of 50 records.
@@ -25,20 +25,24 @@ a commit with the epoch of another cluster. `merge_definitions` keeps the names 
 
 ## A member's commit without an epoch
 
-The coordinator remembers which topics had the subscribed names when a generation began (`GenerationTopics`). Once one of them is deleted, a commit without an epoch
-for any other topic is ambiguous, unless it [shows a reset](bug-5902-rewind-after-reset-in-recreated-topic.md).
+An attempt let the coordinator remember which topics had the subscribed names when a generation began. Once one of them was deleted, it took a commit without an epoch
+for any other topic as ambiguous.
 
 | Option | Result |
 |---|---|
 | Rebalance at the deletion | Rejected on paper. Clients with epochs follow a recreation from its start today; a rebalance would reset them, by default to the end. |
 | Refuse the ambiguous commit, and rebalance | Rejected on paper. The members find no commit, and those with the default policy skip what arrives during the rebalance. |
-| **The same, but store offset 0 where the new topic has no commit** | Chosen. The group can repeat records of the new topic, and skips none. |
+| The same, but store offset 0 where the new topic has no commit | Built, and removed. It rewound members whose commits were valid ([bug 5902](bug-5902-rewind-after-reset-in-recreated-topic.md)). |
 
-The set is in the primary's memory, so it needs no format. Tests: `tests/unit/kafka/recreated_topic_test.cpp`, and a kafka-python member in `test_consumer_without_epochs_in_recreated_topic.py`.
+## Why the rest is a limit
 
-## What remains
+In both histories a member reads 3 records of `events`, the topic is recreated and gets 5, and the member commits offset 3 in the same generation.
 
-- Formats below 7, and a topic that a mirror creates after a purge.
-- A commit without an epoch and without a member, which is the expected failure. Its bytes equal those of a valid commit.
-- A member's commit if the coordinator changed between the deletion and that commit. A field in `GroupRecord` would close this; it was not built.
-- A cooperative member without epochs, which keeps its position in a rebalance.
+| | Before that commit, the member | The right answer |
+|---|---|---|
+| 1 | Has read nothing of the new topic | A refusal |
+| 2 | Has reset its position, and read 3 records of the new topic | Success |
+
+Without an epoch the coordinator receives the same bytes. Reporting each Fetch to it would not help: a Fetch names no group or member, and a seek needs none.
+The same holds for a topic that a mirror created after a purge, whose consumers bring any epoch from the source, and below format 7, which stores no lowest epoch.
+Kafka accepts both commits: its OffsetCommit names a topic by ID only from version 10. History 1 is `test_late_commit_without_epoch_is_refused`, and history 2 is the test of bug 5902.

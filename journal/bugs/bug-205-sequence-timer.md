@@ -1,4 +1,4 @@
-# Bug 205: A timer lets an idempotent producer's second batch overtake its first (open)
+# Bug 205: A timer lets an idempotent producer's second batch overtake its first (a limit)
 
 - **Found by** a review of the documented limits. The `stock` tester showed it in a recreated topic.
 - **Symptom:** The second batch is stored after 250 ms or 30 s, and the first then gets `OUT_OF_ORDER_SEQUENCE_NUMBER`.
@@ -31,3 +31,16 @@
   raise their epoch: with the plain ID, one such step would make an old producer look new, and stall it for 30 s. The epoch selects only a timeout, and
   stays 0 in a cluster that has recreated no topic, and below format 7. Any other costs up to two bytes in each batch of a compact segment.
 - **What remains:** The 30 s, for the reason of the second attempt.
+
+## Why the 30 s are a limit
+
+In both histories a partition of a new cluster has never seen producer P, whose ID the cluster has issued. It gets P's batch with sequence 1, again and again.
+
+| | P's batch with sequence 0 | The right answer |
+|---|---|---|
+| 1 | Is delayed in the network | Wait for it. |
+| 2 | Was acknowledged by the cluster that had this address before, such as a mirror's source, which had issued the same ID | Store the batch. P never sends its predecessor again. |
+
+No state of the partition separates them, so a field that says "has forgotten nobody" would not end this, and every finite wait is wrong for some history 1.
+Expiry, a recreated topic and a restore are further forms of history 2. Kafka waits for no time at all: `ProducerAppendInfo.checkSequence` accepts any sequence
+of a producer that it does not know, except in a transaction of version 2. No acknowledged record is lost or reordered in either system.

@@ -71,6 +71,8 @@ WitnessVerdict ShardWitness::compare_positions(const ShardPositions& files,
     return {kUnknown, "this machine has no witness of the directory, as after a reboot"};
   if (std::string reason = find_missing_write(files); !reason.empty())
     return {kRolledBack, std::move(reason)};
+  if (has_missed_boot(files.directory_id))
+    return {kUnknown, "the node has booted without the directory"};
   // Such a process may have written more than the files show.
   if (files.record_sequence > load_word(kStartedSequenceWord) ||
       files.wal_head > load_word(kStartedWalHeadWord)) {

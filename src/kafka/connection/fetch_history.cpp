@@ -17,18 +17,16 @@ void update_estimate(std::int64_t& estimate, std::int64_t sample) {
 
 }  // namespace
 
-void FetchHistory::record_read(GroupId group, Bytes batches) {
+void FetchHistory::record_read(TopicId topic, Bytes batches) {
   const std::int64_t size = std::ssize(batches);
   std::int64_t record_count = 0;
   std::int64_t batch_count = 0;
-  Offset& read_end_offset = get_partition(group).read_end_offset;
   for (; const auto batch = storage::take_batch(batches); ++batch_count) {
     record_count += batch->get_record_count();
-    read_end_offset = batch->get_end_offset();
   }
   if (batch_count == 0 || record_count <= 0) return;
   if (topics_.size() > kMaxTopicCount) topics_.clear();
-  TopicSizes& sizes = topics_[group.topic];
+  TopicSizes& sizes = topics_[topic];
   update_estimate(sizes.record_size, (size + record_count - 1) / record_count);
   update_estimate(sizes.batch_size, size / batch_count);
 }
@@ -57,8 +55,7 @@ FetchHistory::PartitionOffsets& FetchHistory::get_partition(GroupId group) {
 
 void FetchHistory::record_offsets(GroupId group, const partition::FetchReply& offsets,
                                   MonotonicTime now) {
-  PartitionOffsets& partition = get_partition(group);
-  partition = {.offsets = offsets, .reply_time = now, .read_end_offset = partition.read_end_offset};
+  get_partition(group) = {.offsets = offsets, .reply_time = now};
 }
 
 std::optional<partition::FetchReply> FetchHistory::find_offsets(GroupId group, Offset fetch_offset,
@@ -78,35 +75,6 @@ MonotonicTime FetchHistory::record_silence(GroupId group, MonotonicTime query_ti
 bool FetchHistory::claim_redirection(GroupId group, MonotonicTime start_time) {
   const auto [entry, is_new] = redirections_.try_emplace(group, start_time);
   return is_new || std::exchange(entry->second, start_time) != start_time;
-}
-
-bool FetchHistory::claim_foreign_position(std::string_view topic_name, GroupId group,
-                                          Offset offset) {
-  if (positions_.size() > kMaxPartitionCount) positions_.clear();
-  const Position position{group.topic, offset};
-  const auto entry = positions_.try_emplace(
-      {std::hash<std::string_view>{}(topic_name), group.partition}, position);
-  const Position previous = std::exchange(entry.first->second, position);
-  if (const auto reset = resets_.extract(group); reset && reset.mapped().listed_offset == offset)
-    return false;
-  if (previous.topic == group.topic || offset == Offset{0} || offset < previous.offset)
-    return false;
-  // An offset that no response of the other topic has reached comes from a seek or a commit.
-  const auto old_partition = partitions_.find(GroupId{previous.topic, group.partition});
-  if (old_partition == partitions_.end() ||
-      offset > std::max(previous.offset, old_partition->second.read_end_offset))
-    return false;
-  resets_[group].refused_offset = offset;
-  return true;
-}
-
-Offset FetchHistory::resolve_listed_offset(GroupId group, Offset offset, bool is_latest) {
-  if (positions_.empty()) return offset;
-  if (resets_.size() > kMaxPartitionCount) resets_.clear();
-  OffsetReset& reset = resets_[group];
-  if (is_latest && reset.refused_offset) offset = std::min(offset, *reset.refused_offset);
-  reset = {.listed_offset = offset};
-  return offset;
 }
 
 }  // namespace vrlog::kafka

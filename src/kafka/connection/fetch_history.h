@@ -4,7 +4,6 @@
 
 #include <map>
 #include <optional>
-#include <string_view>
 
 #include "base/buffer.h"
 #include "base/ids.h"
@@ -16,7 +15,7 @@ namespace vrlog::kafka {
 // What a connection's Fetch requests have measured, from which the next one plans its reads.
 class FetchHistory {
  public:
-  void record_read(GroupId group, Bytes batches);
+  void record_read(TopicId topic, Bytes batches);
   // Returns the probable size of a read of max_size bytes or one batch, from a partition that has
   // record_count unread records. Returns nothing before the first read of topic.
   std::optional<std::int64_t> estimate_read_size(TopicId topic, std::int64_t record_count,
@@ -39,14 +38,6 @@ class FetchHistory {
   // Returns false if the client has already been redirected for group since start_time.
   bool claim_redirection(GroupId group, MonotonicTime start_time);
 
-  // For a Fetch that names its topic, and has no leader epoch. Returns true, once, if offset
-  // continues this connection's position in another topic of that name.
-  bool claim_foreign_position(std::string_view topic_name, GroupId group, Offset offset);
-  // Returns the result for a ListOffsets request of group, whose partition has reported offset.
-  // Directly after claim_foreign_position, a reset to the end gets at most the refused position,
-  // which may be a valid commit or seek. A Fetch at the result continues no foreign position.
-  Offset resolve_listed_offset(GroupId group, Offset offset, bool is_latest);
-
  private:
   // Each size rises at once and falls gradually, because only an underestimate wastes a read.
   struct TopicSizes {
@@ -58,19 +49,6 @@ class FetchHistory {
     partition::FetchReply offsets;
     MonotonicTime reply_time = MonotonicTime::min();
     MonotonicTime silence_start = MonotonicTime::max();
-    // The end of the batches of the latest read.
-    Offset read_end_offset;
-  };
-
-  struct Position {
-    TopicId topic;
-    Offset offset;
-  };
-
-  // Each value is valid until the next Fetch of its partition.
-  struct OffsetReset {
-    std::optional<Offset> refused_offset;
-    std::optional<Offset> listed_offset;
   };
 
   PartitionOffsets& get_partition(GroupId group);
@@ -79,9 +57,6 @@ class FetchHistory {
   absl::flat_hash_map<GroupId, PartitionOffsets> partitions_;
   Duration max_query_latency_{};
   std::map<GroupId, MonotonicTime> redirections_;
-  // The latest Fetch by the hash of the topic's name and the index of the partition.
-  absl::flat_hash_map<std::pair<std::size_t, std::uint32_t>, Position> positions_;
-  absl::flat_hash_map<GroupId, OffsetReset> resets_;
 };
 
 }  // namespace vrlog::kafka

@@ -20,7 +20,6 @@ class ConsumerGroup {
   protocol::KafkaError record_heartbeat(const protocol::HeartbeatRequest& request);
   protocol::KafkaError remove_leaving_member(const protocol::LeavingMember& member);
   protocol::KafkaError admit_commit(const CommitQuery& query);
-  void start_rebalance();
   void check_timeouts();
   // Before this time check_timeouts does nothing, unless a member joins, syncs or leaves.
   MonotonicTime get_next_deadline() const;
@@ -77,6 +76,7 @@ class ConsumerGroup {
 
   void restart_phase_timeout();
   void start_phase(GroupPhase phase);
+  void start_rebalance();
   void complete_join_if_ready();
   std::string select_protocol() const;
   protocol::JoinGroupResponse make_join_response(const std::string& member_id) const;

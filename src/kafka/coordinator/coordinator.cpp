@@ -49,11 +49,11 @@ OffsetMap select_offsets(const OffsetMap& offsets, const std::set<std::uint32_t>
 // resulting changes are applied. Reads are answered from the applied state at that same point.
 class Coordinator final : public vsr::StateMachine {
  public:
-  Coordinator(const io::Clock& clock, vsr::StateMachineHost& host, TopicDirectory topics,
-              std::size_t max_size)
+  Coordinator(const io::Clock& clock, vsr::StateMachineHost& host,
+              Function<TopicStatus(TopicId)> get_topic_status, std::size_t max_size)
       : clock_(clock, 1s),
         host_(host),
-        topics_(std::move(topics)),
+        get_topic_status_(std::move(get_topic_status)),
         max_size_(max_size),
         fence_(clock, host, state_, groups_) {}
 
@@ -167,7 +167,6 @@ class Coordinator final : public vsr::StateMachine {
     ActiveGroup& group =
         groups_.try_emplace(group_id, std::move(record), get_max_part_size(), clock_, replies_)
             .first->second;
-    group.topics.record_generation(group.get_record(), topics_);
     schedule_check(group_id, clock_.get_monotonic_time());
     return group;
   }
@@ -193,7 +192,7 @@ class Coordinator final : public vsr::StateMachine {
   void record_elapsed_hour() {
     deleted_topics_ = state_.list_topics();
     std::erase_if(deleted_topics_, [this](TopicId topic) {
-      return topics_.get_topic_status(topic) != TopicStatus::kRemoved;
+      return get_topic_status_(topic) != TopicStatus::kRemoved;
     });
     HourElapsed change{kOffsetRetentionHours};
     if (host_.get_format_version() < OffsetsDeleted::kFirstVersion) {
@@ -267,9 +266,8 @@ class Coordinator final : public vsr::StateMachine {
   }
 
   void handle_query(const SyncGroupRequest& request, Requester& requester) {
-    ActiveGroup& group = get_changing_group(request.group_id);
+    ConsumerGroup& group = get_changing_group(request.group_id);
     const bool was_pending = group.is_sync_pending(request.member_id);
-    group.topics.record_generation(group.get_record(), topics_);
     group.sync_member(request, std::move(requester));
     if (was_pending && !group.is_sync_pending(request.member_id))
       changes_.emplace_back(MemberSynced{request.group_id, request.member_id});
@@ -317,7 +315,7 @@ class Coordinator final : public vsr::StateMachine {
     std::vector<TopicId> topics;
     for (auto next = offsets.begin(); next != offsets.end();
          next = offsets.upper_bound({next->first.topic, UINT32_MAX})) {
-      if (topics_.get_topic_status(next->first.topic) != TopicStatus::kLive)
+      if (get_topic_status_(next->first.topic) != TopicStatus::kLive)
         topics.push_back(next->first.topic);
     }
     return topics;
@@ -340,30 +338,6 @@ class Coordinator final : public vsr::StateMachine {
     });
   }
 
-  // If query can have positions in a deleted topic, this makes the members rejoin, and resume at
-  // the new topic's commits. Where it has none they get its start, since a reset could skip
-  // records.
-  bool replace_ambiguous_offsets(CommitQuery& query) {
-    GenerationTopics& generation_topics = groups_.at(query.group_id).topics;
-    std::vector<GroupId> partitions =
-        generation_topics.list_ambiguous_partitions(query.generation, query.offsets, topics_);
-    if (partitions.empty()) return false;
-    const OffsetMap latest = find_latest_offsets(query.group_id).value_or(OffsetMap{});
-    std::erase_if(partitions, [&](GroupId partition) {
-      const std::int64_t offset = query.offsets.at(partition).offset;
-      // A commit of offset 0 skips no record, whichever topic it comes from.
-      return generation_topics.detect_position_reset(partition, offset, latest, topics_) ||
-             (offset == 0 && !latest.contains(partition));
-    });
-    if (partitions.empty()) return false;
-    for (const GroupId partition : partitions) {
-      query.offsets.erase(partition);
-      if (!latest.contains(partition)) query.offsets[partition] = {.offset = 0};
-    }
-    get_changing_group(query.group_id).start_rebalance();
-    return true;
-  }
-
   void handle_query(CommitQuery& query, Requester& requester) {
     const CommitOrigin arrival = query.origin;
     query.origin = {fence_.assign_version(), requester.token.connection_version};
@@ -373,10 +347,7 @@ class Coordinator final : public vsr::StateMachine {
     }
     KafkaError error = admit_commit(query, requester.version);
     if (error == kNoError && has_unproven_order(query, arrival)) error = kUnprovenOrder;
-    const bool has_ended_generation = error == kNoError && replace_ambiguous_offsets(query);
-    replies_.add_response(
-        requester,
-        VersionResponse{has_ended_generation ? kRebalanceInProgress : error, query.origin.version});
+    replies_.add_response(requester, VersionResponse{error, query.origin.version});
     if (error != kNoError || query.offsets.empty()) return;
     record_proposed_offsets(query.group_id, query.offsets, query.origin, /*is_deletion=*/false);
     changes_.emplace_back(OffsetsCommitted{query.group_id, std::move(query.offsets), query.origin});
@@ -452,8 +423,7 @@ class Coordinator final : public vsr::StateMachine {
 
   void handle_query(const DeleteOffsetsQuery& query, Requester& requester) {
     for (const auto& [name, partitions] : query.partitions) {
-      if (!partitions.empty() &&
-          topics_.get_topic_status(partitions.front().topic) != TopicStatus::kLive)
+      if (!partitions.empty() && get_topic_status_(partitions.front().topic) != TopicStatus::kLive)
         return replies_.add_response(requester, DeleteOffsetsResponse{.error = kDeletedTopicId});
     }
     OffsetDeletion deletion = plan_offset_deletion(query, get_group(query.group_id).get_record(),
@@ -572,7 +542,7 @@ class Coordinator final : public vsr::StateMachine {
   // A jump of the clock or a pause of the process expires no offsets and no members.
   io::RunningClock clock_;
   vsr::StateMachineHost& host_;
-  TopicDirectory topics_;
+  Function<TopicStatus(TopicId)> get_topic_status_;
   const std::size_t max_size_;
   CoordinatorState state_;
 
@@ -602,10 +572,10 @@ class Coordinator final : public vsr::StateMachine {
 
 }  // namespace
 
-std::unique_ptr<vsr::StateMachine> create_coordinator(const io::Clock& clock,
-                                                      vsr::StateMachineHost& host,
-                                                      TopicDirectory topics, std::size_t max_size) {
-  return std::make_unique<Coordinator>(clock, host, std::move(topics), max_size);
+std::unique_ptr<vsr::StateMachine> create_coordinator(
+    const io::Clock& clock, vsr::StateMachineHost& host,
+    Function<TopicStatus(TopicId)> get_topic_status, std::size_t max_size) {
+  return std::make_unique<Coordinator>(clock, host, std::move(get_topic_status), max_size);
 }
 
 }  // namespace vrlog::kafka

@@ -1,8 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <optional>
-#include <string>
 
 #include "io/clock.h"
 #include "vsr/state_machine.h"
@@ -15,17 +13,11 @@ inline constexpr std::size_t kMaxCoordinatorSize = std::size_t{1} << 30U;
 // What the coordinator's node knows of a topic. An ID that is newer than its metadata is kLive.
 enum class TopicStatus : std::uint8_t { kLive, kDeleted, kRemoved };
 
-struct TopicDirectory {
-  Function<TopicStatus(TopicId)> get_topic_status;
-  Function<std::optional<TopicId>(const std::string& name)> find_topic_id;
-};
-
 // Returns the state machine of one partition of kConsumerGroupTopic: the members, generations and
 // committed offsets of the consumer groups that hash to it. clock and host must outlive it. Once
 // the state has max_size bytes, it admits no further groups or partitions.
-std::unique_ptr<vsr::StateMachine> create_coordinator(const io::Clock& clock,
-                                                      vsr::StateMachineHost& host,
-                                                      TopicDirectory topics,
-                                                      std::size_t max_size = kMaxCoordinatorSize);
+std::unique_ptr<vsr::StateMachine> create_coordinator(
+    const io::Clock& clock, vsr::StateMachineHost& host,
+    Function<TopicStatus(TopicId)> get_topic_status, std::size_t max_size = kMaxCoordinatorSize);
 
 }  // namespace vrlog::kafka

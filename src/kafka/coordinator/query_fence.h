@@ -3,7 +3,6 @@
 #include "io/clock.h"
 #include "kafka/coordinator/consumer_group.h"
 #include "kafka/coordinator/coordinator_state.h"
-#include "kafka/coordinator/generation_topics.h"
 #include "vsr/state_machine.h"
 
 namespace vrlog::kafka {
@@ -20,7 +19,6 @@ struct ActiveGroup : ConsumerGroup {
   std::map<GroupId, std::optional<CommittedOffset>> proposed_offsets;
   // When the coordinator next checks its timeouts.
   MonotonicTime check_time;
-  GenerationTopics topics;
 };
 
 // A query can reach the primary long after its client has abandoned it. This class assigns the

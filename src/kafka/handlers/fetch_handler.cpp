@@ -123,11 +123,6 @@ class FetchOperation final : public FetchWaits::Listener,
       if (error == kNoError && call_->get_connection().get_hints().should_refuse_fetch(group)) {
         error = kNotLeaderOrFollower;
       }
-      // The client's own reset policy then applies, as if the new topic were still shorter.
-      if (error == kNoError && call_->frame.version < 13 && query.current_leader_epoch < 0 &&
-          history_->claim_foreign_position(topic.name, group, Offset(query.fetch_offset))) {
-        error = kOffsetOutOfRange;
-      }
       if (error != kNoError) {
         results.push_back({.index = query.index});
         set_error(group, error, results.back());
@@ -239,7 +234,7 @@ class FetchOperation final : public FetchWaits::Listener,
     if (error != kNoError && cursor.chunks.empty()) return set_error(cursor.group, error, result);
     // An adopted wait has the deadline and the size limit of an earlier request.
     const auto size = static_cast<std::int64_t>(reply.data.size());
-    if (size > 0) history_->record_read(cursor.group, reply.data);
+    if (size > 0) history_->record_read(cursor.group.topic, reply.data);
     const bool has_usable_records = size > 0 && size <= std::min(cursor.remaining_size, max_size_);
     if (step == Step::kQuery || (step == Step::kWait && error == kNoError && !has_usable_records)) {
       (cursor.offset < body.end_offset ? readable_cursors_ : idle_cursors_).push_back(&cursor);

@@ -132,19 +132,11 @@ void run_query(const CallPointer& call, GroupId group, const ListOffsetsPartitio
   if (query.timestamp == kLatestTieredTimestamp ||
       query.timestamp == kEarliestPendingUploadTimestamp)
     return on_done();
-  auto handle_reply = [call, group, &result, on_done = std::move(on_done),
-                       is_latest = query.timestamp == partition::kLatestTimestamp]() mutable {
+  submit_query(call, group, query, result, [&result, on_done = std::move(on_done)]() mutable {
     // A primary before release 1.4 lacks kMaxTimestamp.
     if (result.error == kInvalidRequest) result.error = kUnsupportedVersion;
-    if (result.error == kNoError && call->is_active()) {
-      FetchHistory& history = *call->get_connection().get_fetch_waits().get_history();
-      const Offset offset = history.resolve_listed_offset(group, Offset{result.offset}, is_latest);
-      // The partition's leader_epoch describes only the offset that it has reported.
-      if (std::exchange(result.offset, offset.value) != offset.value) result.leader_epoch = -1;
-    }
     on_done();
-  };
-  submit_query(call, group, query, result, std::move(handle_reply));
+  });
 }
 
 // The topic and the high watermark are resolved while the client is connected, so a deletion that

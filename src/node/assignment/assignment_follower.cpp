@@ -31,8 +31,7 @@ AssignmentFollower::AssignmentFollower(const Dependencies& dependencies, const R
     : dependencies_(dependencies),
       founding_proof_(resources.founding_proof),
       coordinator_type_(resources.loop,
-                        std::bind_front(&AssignmentFollower::get_topic_status, this),
-                        std::bind_front(&AssignmentFollower::find_topic_id, this)),
+                        std::bind_front(&AssignmentFollower::get_topic_status, this)),
       replicas_({.options = dependencies.options,
                  .network = dependencies.network,
                  .caller = dependencies.caller,
@@ -133,11 +132,6 @@ void AssignmentFollower::report_problems(std::map<GroupId, replica::ProblemRepor
     for (const auto& [group, problem] : changes)
       agent.report_replica_problem(group, problem.reason, problem.code);
   });
-}
-
-std::optional<TopicId> AssignmentFollower::find_topic_id(const std::string& name) const {
-  const control::Topic* topic = metadata_ ? metadata_->find_topic(name) : nullptr;
-  return topic != nullptr ? std::optional(topic->id) : std::nullopt;
 }
 
 kafka::TopicStatus AssignmentFollower::get_topic_status(GroupId coordinator, TopicId id) const {

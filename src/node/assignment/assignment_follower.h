@@ -72,7 +72,6 @@ class AssignmentFollower final : replica::AssignmentSource {
   }
   void stop_node(const Error& error) override { dependencies_.node.stop_node(error); }
 
-  std::optional<TopicId> find_topic_id(const std::string& name) const;
   kafka::TopicStatus get_topic_status(GroupId coordinator, TopicId id) const;
   // Remembers the group of replica if it refuses new producers.
   void check_producer_table(const replica::HostedReplica& replica);

@@ -12,8 +12,8 @@ Result<std::unique_ptr<vsr::StateMachine>> ControlGroupType::create_machine(
 
 Result<std::unique_ptr<vsr::StateMachine>> CoordinatorGroupType::create_machine(
     const replica::MachineArguments& arguments) const {
-  return kafka::create_coordinator(
-      loop_, arguments.host, {std::bind_front(get_topic_status_, arguments.group), find_topic_id_});
+  return kafka::create_coordinator(loop_, arguments.host,
+                                   std::bind_front(get_topic_status_, arguments.group));
 }
 
 Result<std::unique_ptr<vsr::StateMachine>> PartitionGroupType::create_machine(

@@ -25,12 +25,9 @@ class CoordinatorGroupType final : public replica::GroupType {
  public:
   // Returns the status of a topic as the coordinator of a group must see it.
   using StatusLookup = std::function<kafka::TopicStatus(GroupId, TopicId)>;
-  using NameLookup = std::function<std::optional<TopicId>(const std::string&)>;
 
-  CoordinatorGroupType(io::EventLoop& loop, StatusLookup get_topic_status, NameLookup find_topic_id)
-      : loop_(loop),
-        get_topic_status_(std::move(get_topic_status)),
-        find_topic_id_(std::move(find_topic_id)) {}
+  CoordinatorGroupType(io::EventLoop& loop, StatusLookup get_topic_status)
+      : loop_(loop), get_topic_status_(std::move(get_topic_status)) {}
 
   Result<std::unique_ptr<vsr::StateMachine>> create_machine(
       const replica::MachineArguments& arguments) const override;
@@ -38,7 +35,6 @@ class CoordinatorGroupType final : public replica::GroupType {
  private:
   io::EventLoop& loop_;
   StatusLookup get_topic_status_;
-  NameLookup find_topic_id_;
 };
 
 // The partitions of users' topics. Their state machines are partition::Partition objects.

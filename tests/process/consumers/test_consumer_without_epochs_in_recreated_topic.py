@@ -1,6 +1,4 @@
-"""A running consumer that sends no leader epochs reads a recreated topic from its start."""
-
-import contextlib
+"""A consumer that sends no leader epochs is served at its offset in a recreated topic."""
 
 import pytest
 
@@ -10,49 +8,14 @@ from harness.scenarios.restored_topics import (CommittedOffsetRequest, call_unti
                                                commit_position)
 from harness.symptoms import check_symptom
 from kafka import KafkaConsumer, TopicPartition
-from kafka.errors import CommitFailedError
-from kafka.protocol.offset import OffsetRequest
 
 pytestmark = pytest.mark.bug(256)
 
 OFFSET_OUT_OF_RANGE = 1
 
 
-def test_kafka_python_skips_no_record(start_fault_cluster, request):
-    cluster = start_fault_cluster(1, 1, 1)
-    append_values(cluster, 1, [b"old"])
-    consumer = KafkaConsumer(bootstrap_servers=cluster.bootstrap, auto_offset_reset="earliest",
-                             api_version=(2, 1), consumer_timeout_ms=60_000)
-    request.addfinalizer(consumer.close)
-    consumer.assign([TopicPartition("events", 0)])
-    assert next(consumer).value == b"old"
-    cluster.run_admin("topic", "delete", "events")
-    cluster.create_topic("events", 1, 1)
-    append_values(cluster, 1, [b"first", b"second"])
-    assert next(consumer).value == b"first"
-
-
-@pytest.mark.bug(165)
-def test_late_commit_of_kafka_python_member_skips_no_record(start_fault_cluster, request):
-    cluster = start_fault_cluster(1, 1, 1)
-    append_values(cluster, 1, [b"old"])
-    consumer = KafkaConsumer("events", group_id="billing", bootstrap_servers=cluster.bootstrap,
-                             auto_offset_reset="earliest", enable_auto_commit=False,
-                             api_version=(2, 1), consumer_timeout_ms=60_000)
-    request.addfinalizer(consumer.close)
-    assert next(consumer).value == b"old"
-    cluster.run_admin("topic", "delete", "events")
-    cluster.create_topic("events", 1, 1)
-    append_values(cluster, 1, [b"first", b"second"])
-    with pytest.raises(CommitFailedError):
-        consumer.commit()
-    assert next(consumer).value == b"first"
-
-
-@pytest.mark.parametrize("should_reconnect", [
-    False, pytest.param(True, marks=pytest.mark.known_bug(256))])
-def test_position_in_deleted_topic_is_out_of_range(start_fault_cluster, connect_client,
-                                                   should_reconnect):
+@pytest.mark.known_bug(256)
+def test_position_in_deleted_topic_is_out_of_range(start_fault_cluster, connect_client):
     cluster = start_fault_cluster(1, 1, 1)
     append_values(cluster, 1, [b"old"])
     client = connect_client(cluster, 1)
@@ -60,12 +23,9 @@ def test_position_in_deleted_topic_is_out_of_range(start_fault_cluster, connect_
     cluster.run_admin("topic", "delete", "events")
     cluster.create_topic("events", 1, 1)
     append_values(cluster, 1, [b"first", b"second"])
-    if should_reconnect:
-        client = connect_client(cluster, 1)
     error, _ = fetch_partition(client, 1, -1)
     with check_symptom():
         assert error == OFFSET_OUT_OF_RANGE
-    assert fetch_partition(client, 1, -1)[0] == 0
 
 
 @pytest.mark.parametrize("offset", [0, 2])
@@ -81,8 +41,7 @@ def test_other_offset_of_new_topic_is_served(start_fault_cluster, connect_client
 
 
 @pytest.mark.bug(2901)
-@pytest.mark.parametrize("committed_offset", [
-    2, pytest.param(1, marks=pytest.mark.known_bug(2901))])
+@pytest.mark.parametrize("committed_offset", [1, 2])
 def test_commit_of_new_topic_is_served_after_a_lagging_read(start_fault_cluster, connect_client,
                                                             committed_offset):
     """The Fetch of the deleted topic returns only the batch at offset 0, out of three."""
@@ -96,21 +55,20 @@ def test_commit_of_new_topic_is_served_after_a_lagging_read(start_fault_cluster,
     cluster.create_topic("events", 1, 1)
     append_values(cluster, 1, [b"new"] * 3)
     commit_position(client, "events", committed_offset, -1)
-    error, _ = fetch_partition(client, committed_offset, -1)
-    with check_symptom():
-        assert error == 0
+    assert fetch_partition(client, committed_offset, -1)[0] == 0
 
 
 @pytest.mark.bug(2901)
-def test_default_reset_policy_continues_at_commit_of_new_topic(start_fault_cluster, connect_client,
-                                                               request):
+@pytest.mark.parametrize("reset_policy", ["latest", "earliest", "none"])
+def test_consumer_continues_at_commit_of_new_topic(start_fault_cluster, connect_client, request,
+                                                   reset_policy):
     """The commit equals the consumer's last position in the deleted topic."""
     cluster = start_fault_cluster(1, 1, 1)
     append_values(cluster, 1, [b"old"])
     partition = TopicPartition("events", 0)
     consumer = KafkaConsumer(group_id="billing", bootstrap_servers=cluster.bootstrap,
                              enable_auto_commit=False, api_version=(2, 1),
-                             consumer_timeout_ms=20_000)
+                             auto_offset_reset=reset_policy, consumer_timeout_ms=20_000)
     request.addfinalizer(consumer.close)
     consumer.assign([partition])
     consumer.seek(partition, 0)
@@ -125,25 +83,8 @@ def test_default_reset_policy_continues_at_commit_of_new_topic(start_fault_clust
     assert consumer.end_offsets([partition]) == {partition: 3}
 
 
-@pytest.mark.bug(2901)
-@pytest.mark.parametrize("record_count, expected_error", [(1, 0), (2, OFFSET_OUT_OF_RANGE)])
-def test_only_the_listed_offset_of_new_topic_is_served(start_fault_cluster, connect_client,
-                                                       record_count, expected_error):
-    cluster = start_fault_cluster(1, 1, 1)
-    append_values(cluster, 1, [b"old"])
-    client = connect_client(cluster, 1)
-    assert fetch_partition(client, 0, -1)[0] == 0
-    cluster.run_admin("topic", "delete", "events")
-    cluster.create_topic("events", 1, 1)
-    append_values(cluster, 1, [b"new"] * record_count)
-    latest_offset_request = OffsetRequest[1](-1, [("events", [(0, -1)])])
-    assert call_until_accepted(client, latest_offset_request, 1)[-1] == record_count
-    assert fetch_partition(client, 1, -1)[0] == expected_error
-
-
 @pytest.mark.bug(5902)
-@pytest.mark.parametrize("has_old_commit", [
-    True, pytest.param(False, marks=pytest.mark.known_bug(5902))])
+@pytest.mark.parametrize("has_old_commit", [True, False])
 def test_member_that_has_reset_its_position_reads_no_record_twice(start_fault_cluster, request,
                                                                   has_old_commit):
     """The position 3 is beyond the end of the new topic, so the consumer resets it to 0."""
@@ -160,12 +101,9 @@ def test_member_that_has_reset_its_position_reads_no_record_twice(start_fault_cl
     cluster.create_topic("events", 1, 1)
     append_values(cluster, 1, [b"first"])
     assert next(consumer).value == b"first"
-    with contextlib.suppress(CommitFailedError):
-        consumer.commit()
+    consumer.commit()
     append_values(cluster, 1, [b"second"])
-    value = next(consumer).value
-    with check_symptom():
-        assert value == b"second"
+    assert next(consumer).value == b"second"
 
 
 def test_reset_commits_a_leader_epoch(start_fault_cluster, connect_client):

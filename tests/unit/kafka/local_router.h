@@ -71,7 +71,6 @@ class LocalRouter : public vsr::RequestRouter {
 
   std::size_t max_coordinator_size = kMaxCoordinatorSize;
   std::set<TopicId> deleted_topics;
-  std::map<std::string, TopicId> topic_ids;
   std::set<GroupId> held_groups;
   std::vector<Submission> held_requests;
   std::map<GroupId, Duration> reply_delays;
@@ -112,12 +111,9 @@ class LocalRouter : public vsr::RequestRouter {
   std::unique_ptr<vsr::StateMachine> make_coordinator(Replica& replica) {
     return create_coordinator(
         loop_, replica.host,
-        {[this](TopicId topic) {
-           return deleted_topics.contains(topic) ? TopicStatus::kRemoved : TopicStatus::kLive;
-         },
-         [this](const std::string& name) {
-           return topic_ids.contains(name) ? std::optional(topic_ids.at(name)) : std::nullopt;
-         }},
+        [this](TopicId topic) {
+          return deleted_topics.contains(topic) ? TopicStatus::kRemoved : TopicStatus::kLive;
+        },
         max_coordinator_size);
   }
 
