@@ -9,5 +9,7 @@ read and wrote a topic that a grant had closed, and no command had said so.
 | Refuse it whenever the setting is on | Every new cluster would be refused, although without a grant nothing is closed. |
 | Convert the grants to denials for `ANONYMOUS` | A denial overrides that user's own grants, and the revert would add rules that nobody created. |
 | Ignore the setting below format 8 | It would also end 3941, but a finalize could then lock out clients. Not tried. |
+| Refuse grants below format 8 while it is on | A control primary of 1.5.0 would still store them, and the next roll would lock out clients. |
+| Refuse `true` below format 8, and turn it off in a revert without grants | Chosen (3941). It is then never on where 1.5.0 can run. The operator must set it again after the next finalize. |
 
-3941 stays open: a restriction that begins below format 8 needs no revert before a rollback.
+3941 was a restriction that began below format 8, and so needed no revert before a rollback.

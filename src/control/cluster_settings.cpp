@@ -3,6 +3,7 @@
 #include "base/user_names.h"
 #include "control/policy/layout.h"
 #include "control/setting_rules.h"
+#include "format/features.h"
 
 namespace vrlog::control {
 namespace {
@@ -36,6 +37,12 @@ std::vector<EffectiveSetting> list_cluster_settings(const ClusterMetadata& metad
 Result<> store_cluster_setting(const std::string& name, const std::optional<std::string>& value,
                                TopicSettings& settings) {
   return TRY(get_rule(kRules, name))->store_value(name, value, settings);
+}
+
+bool can_restrict_anonymous(const ClusterMetadata& metadata) {
+  return has_feature(
+      std::min(metadata.formats.level, metadata.find_topic(kControlTopic)->format_version),
+      Feature::kAnonymousRestriction);
 }
 
 bool is_anonymous_restricted(const ClusterMetadata& metadata) {

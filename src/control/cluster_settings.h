@@ -14,6 +14,8 @@ std::vector<EffectiveSetting> list_cluster_settings(const ClusterMetadata& metad
 Result<> store_cluster_setting(const std::string& name, const std::optional<std::string>& value,
                                TopicSettings& settings);
 
+// Whether no release that ignores kAnonymousRestrictionSetting can run.
+bool can_restrict_anonymous(const ClusterMetadata& metadata);
 bool is_anonymous_restricted(const ClusterMetadata& metadata);
 bool is_topic_creation_automatic(const ClusterMetadata& metadata);
 std::uint32_t get_default_partition_count(const ClusterMetadata& metadata);

@@ -1,7 +1,9 @@
 #include "control/cluster_settings.h"
 
+#include "base/user_names.h"
 #include "control/admin/handlers.h"
 #include "control/admin/setting_changes.h"
+#include "format/features.h"
 
 namespace vrlog::control {
 
@@ -16,6 +18,16 @@ Result<Json> alter_cluster(ClusterView& view, const Arguments& arguments) {
   TopicDefinition topic = *view.get_metadata().find_topic(kControlTopic);
   TRY(apply_settings(topic.state.cluster_settings, arguments.find_json("config"),
                      store_cluster_setting));
+  const TopicSettings& settings = topic.state.cluster_settings;
+  if (const auto restriction = settings.find(kAnonymousRestrictionSetting);
+      restriction != settings.end() && restriction->second == "true" &&
+      !can_restrict_anonymous(view.get_metadata())) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{}=true needs format version {}, because release 1.5.0 ignores it; run "
+                      "`vrlog upgrade finalize` first",
+                      kAnonymousRestrictionSetting,
+                      get_first_version(Feature::kAnonymousRestriction));
+  }
   if (!TRY(arguments.get_value("dry_run", false))) view.change_metadata({.topics = {topic}});
   return get_cluster_settings(view, arguments);
 }

@@ -45,6 +45,9 @@ void clamp_versions(ClusterView& view, const std::set<TopicId>& selection,
     if (!is_selected(selection, id) || range.contains(topic->format_version)) continue;
     topics.emplace_back(*topic).format_version =
         std::clamp(topic->format_version, range.min, range.max);
+    // check_revert has found no grant, and a later one could not be enforced by every release.
+    if (!has_feature(topics.back().format_version, Feature::kAnonymousRestriction))
+      topics.back().state.cluster_settings.erase(kAnonymousRestrictionSetting);
   }
   change_formats(view, formats, std::move(topics));
 }
@@ -113,8 +116,7 @@ std::string find_finalize_delay(const ClusterView& view, const std::set<TopicId>
 // Whether a revert to version allows a rollback to a release that ignores the restriction of
 // clients without SASL, while a grant closes some resource to them.
 bool drops_anonymous_restriction(const ClusterMetadata& metadata, FormatVersion version) {
-  return has_feature(metadata.formats.level, Feature::kAnonymousRestriction) &&
-         !has_feature(version, Feature::kAnonymousRestriction) &&
+  return !has_feature(version, Feature::kAnonymousRestriction) &&
          is_anonymous_restricted(metadata) &&
          std::ranges::any_of(metadata.users, [](const auto& entry) {
            return !std::ranges::all_of(entry.second->grants, &Grant::is_denied);

@@ -4,11 +4,11 @@ import pytest
 
 from harness.commands import wait_until
 from harness.faults.security import set_password
-from harness.releases.release_binaries import PREVIOUS_FORMAT, PREVIOUS_RELEASE, get_newest_format
-from harness.scenarios.formats import restart_with_binary, revert_to_format
-from harness.symptoms import check_symptom
+from harness.releases.release_binaries import PREVIOUS_FORMAT, get_newest_format
+from harness.scenarios.formats import revert_to_format
 
 TOPIC = "orders"
+SETTING = "acl.restrict.anonymous"
 
 
 def is_denied(cluster):
@@ -35,11 +35,12 @@ def test_restriction_blocks_a_revert(start_cluster):
 
 
 @pytest.mark.bug(3941)
-@pytest.mark.known_bug(3941)
-def test_rollback_keeps_a_restriction_that_began_below_format_8(start_cluster):
+def test_no_restriction_exists_below_format_8(start_cluster):
     cluster = start_cluster(1)
     revert_to_format(cluster, PREVIOUS_FORMAT)
+    assert cluster.query_admin("cluster", "settings")["config"][SETTING] == "false"
+    result = cluster.run_admin("cluster", "alter", f"--config={SETTING}=true", expected_status=1)
+    assert "vrlog upgrade finalize" in result.stderr
+    cluster.run_admin("upgrade", "finalize")
+    cluster.run_admin("cluster", "alter", f"--config={SETTING}=true")
     create_restricted_topic(cluster)
-    restart_with_binary(cluster, PREVIOUS_RELEASE)
-    with check_symptom():
-        assert is_denied(cluster)
