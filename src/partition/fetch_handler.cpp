@@ -102,7 +102,7 @@ void FetchHandler::run_fetch(Iterator fetch) {
 }
 
 void FetchHandler::confirm_end_offset(FetchId id) {
-  context_.host.confirm_leadership(lifetime_.guard_callback([this, id](vsr::Outcome outcome) {
+  context_.host.confirm_view(lifetime_.guard_callback([this, id](vsr::Outcome outcome) {
     const auto fetch = fetches_.find(id);
     if (fetch == fetches_.end()) return;
     if (outcome != vsr::Outcome::kCompleted) {

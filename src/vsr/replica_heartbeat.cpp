@@ -159,7 +159,8 @@ bool Replica::is_leadership_confirmed() const {
     return peer.is_connected_member() && peer.heartbeat.echoed_nonce == peer.nonce &&
            peer.heartbeat.view == view_ && peer.heartbeat.find_message<StartViewOk>() != nullptr;
   };
-  return get_leading_view() &&
+  // After a kReconfigure entry, other members may commit without this majority.
+  return get_leading_view() && current_.blocking_op <= applied_ &&
          1 + peers_.count_peers(has_confirmed) >= membership_.get_majority_size();
 }
 

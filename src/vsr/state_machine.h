@@ -30,6 +30,9 @@ class StateMachineHost {
   // Reports kCompleted once everything proposed so far is applied and a majority has confirmed,
   // after this call, that this replica leads. It may be called at any time.
   virtual void confirm_leadership(ProposalCallback on_outcome) = 0;
+  // The same without waiting for any proposal, so it takes one round trip and no disk write. The
+  // applied state then includes everything that was acknowledged before this call.
+  virtual void confirm_view(ProposalCallback on_outcome) = 0;
 
   // The largest body that every node's WAL can store.
   virtual std::size_t get_max_command_size() const { return std::size_t{2} << 20U; }

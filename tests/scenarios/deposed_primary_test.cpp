@@ -56,6 +56,16 @@ TEST_F(DeposedPrimary, GivesWaitingFetchNoDeletedRecord) {
   EXPECT_THAT(decode_values(resume_and_fetch(request).records), testing::IsEmpty());
 }
 
+TEST_F(DeposedPrimary, IsRuledOutWithoutAnEntry) {
+  const Json head = cluster.find_replica(4).at("head_op");
+  for (const std::int32_t max_wait_ms : {0, 500}) {
+    FetchRequest request = make_fetch(0);
+    request.max_wait_ms = max_wait_ms;
+    EXPECT_THAT(decode_values(resume_and_fetch(request).records), testing::ElementsAre("first"));
+  }
+  EXPECT_EQ(cluster.find_replica(4).at("head_op"), head);
+}
+
 TEST_F(DeposedPrimary, RepeatsNoDeletionAfterItsRecordsWereRestored) {
   const Json head = cluster.find_replica(4).at("head_op");
   cluster.set_paused({5, 6}, true);

@@ -444,27 +444,25 @@ void HostedReplica::advance_replica() {
   if (!is_leading()) {
     proposals_.drop_waiting_barriers();
     proposals_.resolve_proposals({}, {});
-  } else if (context_.store.is_disk_full() || replica_.has_full_peer()) {
+  } else if (group_ != kControlGroup || context_.store.is_disk_full() || replica_.has_full_peer()) {
+    // On a full disk, no checkpoint may be able to free the WAL space of a kBarrier entry.
     advance_leadership_check();
   } else if (replica_.can_propose()) {
+    // The control primary also relies on a majority being able to write.
     propose_entry(format::EntryKind::kBarrier, {}, 0, nullptr);
   }
 }
 
-// On a full disk, no checkpoint may be able to free the WAL space of a kBarrier entry.
+// One check at a time serves all reads that arrived during the previous one.
 void HostedReplica::advance_leadership_check() {
-  const format::EntryId applied = replica_.get_applied_id();
-  if (!replica_.can_propose() || proposals_.has_proposals() ||
-      std::pair(*leading_view_, applied.op) < last_proposal_)
-    return;
   if (!proposals_.has_leadership_check()) {
     proposals_.start_leadership_check();
     replica_.start_leadership_check(get_time());
   }
   if (!replica_.is_leadership_confirmed()) return;
   hit_probe<"node.leadership_checked_without_entry">();
-  schedule_advance();
-  proposals_.finish_leadership_check(*leading_view_, applied);
+  proposals_.finish_leadership_check(*leading_view_, replica_.get_applied_id());
+  if (proposals_.has_waiting_barriers()) schedule_advance();
 }
 
 void HostedReplica::apply_entries() {
@@ -652,6 +650,11 @@ void HostedReplica::propose_command(Buffer body, std::uint32_t offset_count,
 
 void HostedReplica::confirm_leadership(vsr::ProposalCallback on_outcome) {
   proposals_.add_barrier(std::move(on_outcome));
+  schedule_advance();
+}
+
+void HostedReplica::confirm_view(vsr::ProposalCallback on_outcome) {
+  proposals_.add_read(std::move(on_outcome));
   schedule_advance();
 }
 

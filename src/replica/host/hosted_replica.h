@@ -150,6 +150,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   void propose_command(Buffer body, std::uint32_t offset_count,
                        vsr::ProposalCallback on_outcome) override;
   void confirm_leadership(vsr::ProposalCallback on_outcome) override;
+  void confirm_view(vsr::ProposalCallback on_outcome) override;
   std::size_t get_max_command_size() const override { return context_.max_command_size; }
   FormatVersion get_format_version() const override { return replica_.get_format_version(); }
   bool is_disk_full() const override {

@@ -3,9 +3,24 @@
 #include "base/probe.h"
 
 namespace vrlog::replica {
+namespace {
+
+using Callbacks = std::vector<vsr::ProposalCallback>;
+
+Callbacks take_first_callbacks(Callbacks& callbacks, std::size_t count) {
+  if (count == callbacks.size()) return std::exchange(callbacks, {});
+  const auto end = callbacks.begin() + static_cast<std::ptrdiff_t>(count);
+  Callbacks taken(std::make_move_iterator(callbacks.begin()), std::make_move_iterator(end));
+  callbacks.erase(callbacks.begin(), end);
+  return taken;
+}
+
+}  // namespace
 
 void ProposalTracker::add_proposal(format::EpochView view, format::EntryId entry,
                                    vsr::ProposalCallback on_outcome) {
+  last_view_ = view;
+  last_entry_ = entry;
   for (vsr::ProposalCallback& barrier : barriers_) {
     proposals_.push_back({view, entry, std::move(barrier)});
   }
@@ -29,14 +44,26 @@ void ProposalTracker::resolve_proposals(format::EpochView view, format::EntryId 
   }
 }
 
+void ProposalTracker::start_leadership_check() {
+  checked_barrier_count_ = barriers_.size();
+  checked_read_count_ = reads_.size();
+}
+
 void ProposalTracker::finish_leadership_check(format::EpochView view, format::EntryId applied) {
-  const auto end = barriers_.begin() + static_cast<std::ptrdiff_t>(checked_barrier_count_);
-  std::vector<vsr::ProposalCallback> later_barriers(std::make_move_iterator(end),
-                                                    std::make_move_iterator(barriers_.end()));
-  barriers_.erase(end, barriers_.end());
-  add_proposal(view, applied, nullptr);
-  barriers_ = std::move(later_barriers);
+  const bool is_applied = last_view_ != view || last_entry_.op <= applied.op;
+  for (auto& barrier : take_first_callbacks(barriers_, std::exchange(checked_barrier_count_, 0)))
+    proposals_.push_back({view, is_applied ? applied : last_entry_, std::move(barrier)});
+  for (auto& read : take_first_callbacks(reads_, std::exchange(checked_read_count_, 0)))
+    read(vsr::Outcome::kCompleted);
   resolve_proposals(view, applied);
+}
+
+void ProposalTracker::drop_waiting_barriers() {
+  for (auto& barrier : std::exchange(barriers_, {}))
+    proposals_.push_back({.on_outcome = std::move(barrier)});
+  for (auto& read : std::exchange(reads_, {}))
+    proposals_.push_front({.on_outcome = std::move(read)});
+  checked_barrier_count_ = checked_read_count_ = 0;
 }
 
 void ProposalTracker::abandon_proposals() {

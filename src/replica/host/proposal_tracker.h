@@ -22,14 +22,17 @@ class ProposalTracker {
 
   // on_outcome shares the outcome of the next proposal.
   void add_barrier(vsr::ProposalCallback on_outcome) { barriers_.push_back(std::move(on_outcome)); }
-  bool has_waiting_barriers() const { return !barriers_.empty(); }
-  // A leadership check serves the barriers that wait at its start, unless a proposal comes first.
-  void start_leadership_check() { checked_barrier_count_ = barriers_.size(); }
-  bool has_leadership_check() const { return checked_barrier_count_ > 0; }
-  // Completes those barriers. Requires that applied includes every proposal.
+  // on_outcome gets the outcome of the next leadership check, and waits for no proposal.
+  void add_read(vsr::ProposalCallback on_outcome) { reads_.push_back(std::move(on_outcome)); }
+  bool has_waiting_barriers() const { return !barriers_.empty() || !reads_.empty(); }
+  // A leadership check serves the reads and barriers that wait at its start. A proposal that comes
+  // first serves the barriers instead.
+  void start_leadership_check();
+  bool has_leadership_check() const { return checked_barrier_count_ + checked_read_count_ > 0; }
+  // Completes those reads. Those barriers complete once the last proposal is applied.
   void finish_leadership_check(format::EpochView view, format::EntryId applied);
   // The replica will propose nothing more: waiting barriers end with the proposals before them.
-  void drop_waiting_barriers() { add_proposal({}, {}, nullptr); }
+  void drop_waiting_barriers();
 
   // Reports the outcomes that follow from the applied entry, which was prepared in view.
   void resolve_proposals(format::EpochView view, format::EntryId applied);
@@ -48,7 +51,11 @@ class ProposalTracker {
 
   std::deque<Proposal> proposals_;
   std::vector<vsr::ProposalCallback> barriers_;
+  std::vector<vsr::ProposalCallback> reads_;
   std::size_t checked_barrier_count_ = 0;
+  std::size_t checked_read_count_ = 0;
+  format::EpochView last_view_;
+  format::EntryId last_entry_;
 };
 
 }  // namespace vrlog::replica

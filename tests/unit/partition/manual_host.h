@@ -29,6 +29,9 @@ class ManualHost : public vsr::StateMachineHost {
   void confirm_leadership(vsr::ProposalCallback on_outcome) override {
     proposals.push_back({.kind = format::EntryKind::kBarrier, .on_outcome = std::move(on_outcome)});
   }
+  void confirm_view(vsr::ProposalCallback on_outcome) override {
+    confirm_leadership(std::move(on_outcome));
+  }
   FormatVersion get_format_version() const override { return format_version; }
   LeaderEpoch get_leader_epoch() const override { return leader_epoch; }
   bool is_disk_full() const override { return is_full; }
