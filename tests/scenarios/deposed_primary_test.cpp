@@ -28,11 +28,6 @@ class DeposedPrimary : public testing::Test {
         cluster.read_response<FetchRequest>(connection, kFetchVersion).value());
   }
 
-  void wait_for_entry(const Json& previous_head) {
-    cluster.wait_until([&] { return cluster.find_replica(4).at("head_op") > previous_head; },
-                       "an entry");
-  }
-
   FaultCluster cluster{{.node_count = 6, .members = {4, 5, 6}}};
   kafka::TestConnection connection = cluster.connect_to(4);
   const Json partition{{"topic", "events"}, {"partition", 0}};
@@ -67,10 +62,10 @@ TEST_F(DeposedPrimary, IsRuledOutWithoutAnEntry) {
 }
 
 TEST_F(DeposedPrimary, RepeatsNoDeletionAfterItsRecordsWereRestored) {
-  const Json head = cluster.find_replica(4).at("head_op");
   cluster.set_paused({5, 6}, true);
   connection.send_request(make_deletion(1));
-  wait_for_entry(head);
+  // The primary now has the request, and waits for a majority to confirm its view.
+  cluster.run_for(10ms);
   cluster.set_paused({4}, true);
   connection.stream.reset();
   cluster.set_paused({5, 6}, false);
