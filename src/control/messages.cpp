@@ -71,12 +71,15 @@ Buffer encode_message(const Message& message, FormatVersion version) {
                                  !has_feature(version, Feature::kVolumePositions);
   const bool has_newer_disks = reports != nullptr && !reports->node.disks.empty() &&
                                !has_feature(version, Feature::kDiskReports);
-  if (reports == nullptr || (!has_newer_volumes && !has_newer_disks &&
+  const bool has_newer_load =
+      reports != nullptr && reports->node.load && !has_feature(version, Feature::kFleetRolls);
+  if (reports == nullptr || (!has_newer_volumes && !has_newer_disks && !has_newer_load &&
                              std::ranges::none_of(reports->groups, has_newer_state)))
     return std::visit(encode_value, message);
   Message converted = message;
   if (has_newer_volumes) find_reports(converted)->node.volumes.clear();
   if (has_newer_disks) find_reports(converted)->node.disks.clear();
+  if (has_newer_load) find_reports(converted)->node.load.reset();
   for (GroupReport& report : find_reports(converted)->groups) {
     if (has_newer_state(report)) report.digest_state = DigestState::kPending;
   }

@@ -8,6 +8,10 @@
 namespace vrlog::control {
 
 void clear_newer_fields(MetadataDelta& snapshot, FormatVersion version) {
+  if (!has_feature(version, Feature::kFleetRolls)) {
+    if (snapshot.roll) snapshot.roll->fleet_roll.reset();
+    for (NodeInfo& node : snapshot.nodes) node.roll_step.reset();
+  }
   if (!has_feature(version, Feature::kPreviousLevel) && snapshot.formats)
     snapshot.formats->previous_level.reset();
   if (!has_feature(version, Feature::kFoundingBranch)) {
@@ -32,6 +36,9 @@ std::string find_topic_revert_blocker(const Topic& topic, FormatVersion version)
 }
 
 std::string find_metadata_revert_blocker(const ClusterMetadata& metadata, FormatVersion version) {
+  if (const auto& roll = metadata.roll.fleet_roll;
+      roll && roll->is_active() && !has_feature(version, Feature::kFleetRolls))
+    return fmt::format("the roll to release {:?}; wait for its end, or abort it", roll->release);
   if (metadata.quotas && !has_feature(version, Feature::kQuotas))
     return "client quotas; delete those that `vrlog quota list` shows";
   for (const auto& [name, user] : metadata.users) {

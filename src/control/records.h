@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/client_quota.h"
+#include "control/roll_records.h"
 #include "control/state_keys.h"
 #include "control/topic_config.h"
 #include "format/features.h"
@@ -78,6 +79,8 @@ struct NodeInfo : NodeRegistration {
   // Set by `node drain`, until a process of the node registers outside an upgrade.
   bool is_draining = false;
   std::optional<RestartPermit> permit;
+  // It can belong to an earlier roll. See find_roll_step.
+  std::optional<RollStep> roll_step;
 
   // If false, the node hands over its primaries and is given none.
   bool can_lead() const { return state == NodeState::kActive && !is_draining; }
@@ -89,6 +92,7 @@ struct NodeInfo : NodeRegistration {
     field("state", self.state);
     field("is_draining", self.is_draining);
     field("permit", self.permit);
+    field("roll_step", self.roll_step, Feature::kFleetRolls);
   }
 };
 
@@ -262,12 +266,14 @@ struct RollState {
   std::map<std::string, std::string> blocked_builds;
   // Requests that started before the last `upgrade abort` carry a lower count.
   std::uint64_t abort_count = 0;
+  std::optional<FleetRoll> fleet_roll;
 
   static void visit_fields(auto& self, auto& field) {
     field("pause_reason", self.pause_reason);
     field("failed_nodes", self.failed_nodes);
     field("blocked_builds", self.blocked_builds);
     field("abort_count", self.abort_count);
+    field("fleet_roll", self.fleet_roll, Feature::kFleetRolls);
   }
 };
 

@@ -69,6 +69,22 @@ struct VolumeReport {
   }
 };
 
+// The last sample of a node's work.
+struct LoadSample {
+  ServiceSample service;
+  // What the node's running state transfers have copied so far, and the rate of all its transfers.
+  std::uint64_t transferred_size = 0;
+  std::uint64_t transfer_bytes_per_second = 0;
+
+  bool operator==(const LoadSample&) const = default;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("service", self.service);
+    field("transferred_size", self.transferred_size);
+    field("transfer_bytes_per_second", self.transfer_bytes_per_second);
+  }
+};
+
 struct NodeReport {
   // ShardStore::get_wal_position() of each shard, summed over the volumes. The values may be stale.
   std::vector<std::uint64_t> wal_positions;
@@ -85,6 +101,7 @@ struct NodeReport {
   std::vector<VolumeReport> volumes;
   // Empty below Feature::kDiskReports, and until the node has measured its disks.
   std::vector<DiskReport> disks;
+  std::optional<LoadSample> load;
 
   bool operator==(const NodeReport&) const = default;
 
@@ -98,6 +115,7 @@ struct NodeReport {
     field("append_p99_us", self.append_p99_us);
     field("volumes", self.volumes, Feature::kVolumePositions);
     field("disks", self.disks, Feature::kDiskReports);
+    field("load", self.load, Feature::kFleetRolls);
   }
 };
 

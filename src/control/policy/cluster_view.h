@@ -8,6 +8,7 @@
 #include "control/leader_table.h"
 #include "control/metadata.h"
 #include "control/options.h"
+#include "control/policy/roll_progress.h"
 #include "control/policy/topic_timers.h"
 #include "control/reports.h"
 #include "format/features.h"
@@ -137,6 +138,7 @@ class ClusterView {
   MonotonicTime next_permit_time = MonotonicTime::min();
   // Set while nodes are being upgraded. Only a later failure pauses the roll.
   std::optional<MonotonicTime> roll_start_time;
+  RollProgress roll_progress;
   // The builds that nodes have left by a rollback during the present pause.
   std::set<std::string> rolled_back_builds;
   // The nodes whose registered process was last heard during a digest mismatch.
