@@ -62,6 +62,7 @@ enum class Feature : std::uint8_t {
   kAnonymousRestriction = 8,  // A new cluster sets acl.restrict.anonymous.
   kFailureCodes = 8,          // ErrorCause and ReplicaProblem accompany the messages.
   kTopicState = 8,            // TopicDefinition::state
+  kTransactions = 8,          // partition::TransactionTable, and the coordinators' transactions
   kFleetRolls = 8,            // FleetRoll, RollStep and NodeReport::load
 };
 

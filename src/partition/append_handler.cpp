@@ -224,6 +224,18 @@ void AppendHandler::accept_batch(BatchView batch, Responder responder) {
   segment_size_ += stored.size();
 }
 
+void AppendHandler::append_marker(const Buffer& marker) {
+  accept_batch(BatchView(marker), {.on_reply = [](const vsr::Reply&) {}});
+}
+
+void AppendHandler::await_accepted_batches(vsr::ProposalCallback on_outcome) {
+  if (entry_.empty()) return context_.host.confirm_leadership(std::move(on_outcome));
+  replies_.recipients.push_back(
+      {[on_outcome = std::move(on_outcome)](const vsr::Reply& reply) mutable {
+        on_outcome(reply.outcome);
+      }});
+}
+
 void AppendHandler::open_entry(std::size_t batch_size) {
   const TopicConfig& config = context_.config;
   const LogTime now = context_.get_log_time();

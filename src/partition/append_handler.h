@@ -18,6 +18,11 @@ class AppendHandler {
   void handle_append(const vsr::Request& request, Responder responder);
   // Proposes the batches accepted since the last call.
   void flush_appends();
+  Offset get_next_offset() const { return next_offset_; }
+  // Accepts a transaction's marker, whatever else is refused. Its request has reserved the offset.
+  void append_marker(const Buffer& marker);
+  // Like confirm_leadership, and includes the batches that the next flush_appends proposes.
+  void await_accepted_batches(vsr::ProposalCallback on_outcome);
   // Resumes appends once the disk has space, and follows TopicConfig::min_leader_epoch.
   void handle_tick();
   void prepare_handover() { order_.prepare_handover(); }

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <map>
 #include <variant>
 #include <vector>
 
 #include "base/buffer.h"
 #include "base/ids.h"
 #include "format/features.h"
+#include "partition/transaction_protocol.h"
 #include "vsr/request.h"
 
 // The bodies of a partition's kCommand entries. Each carries the primary's decisions, so applying
@@ -115,7 +117,25 @@ struct SkipOffsetsCommand {
   static void visit_fields(auto& self, auto& field) { field("offset", self.offset); }
 };
 
-using Command = std::variant<AppendCommand, ExpireCommand, DeleteRecordsCommand, HideRecordsCommand,
-                             UndeleteRecordsCommand, RaiseEpochCommand, SkipOffsetsCommand>;
+// Changes the rows of TransactionTable. A transaction that has records ends with its marker, which
+// is a batch of an AppendCommand.
+struct TransactionCommand {
+  static constexpr FormatVersion kFirstVersion = kTransactionVersion;
+
+  LogTime log_time;
+  // By producer ID.
+  std::map<std::int64_t, ParticipantState> producers;
+  std::vector<std::int64_t> expired_ids;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("log_time", self.log_time);
+    field("producers", self.producers);
+    field("expired_ids", self.expired_ids);
+  }
+};
+
+using Command =
+    std::variant<AppendCommand, ExpireCommand, DeleteRecordsCommand, HideRecordsCommand,
+                 UndeleteRecordsCommand, RaiseEpochCommand, SkipOffsetsCommand, TransactionCommand>;
 
 }  // namespace vrlog::partition

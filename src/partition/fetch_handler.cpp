@@ -24,6 +24,15 @@ Buffer raise_batch_epochs(Buffer batches, LeaderEpoch min_epoch) {
   return output.finish();
 }
 
+// Returns the size of the batches that start below limit, and the offset at which they end.
+std::pair<std::size_t, Offset> measure_batches(Bytes batches, Offset limit) {
+  std::pair<std::size_t, Offset> result;
+  for (std::optional<BatchView> batch;
+       (batch = storage::take_batch(batches)) && batch->get_base_offset() < limit;)
+    result = {result.first + batch->get_size(), batch->get_end_offset()};
+  return result;
+}
+
 }  // namespace
 
 FetchHandler::FetchHandler(Context& context)
@@ -44,7 +53,7 @@ void FetchHandler::handle_request(const FetchRequest& request, Responder respond
   const auto added = fetches_.emplace(id, std::move(fetch)).first;
   // The reads that follow such a query need no second confirmation.
   const bool announces_records =
-      request.max_size == 0 && request.offset < context_.state.log.end_offset;
+      request.max_size == 0 && request.offset < get_readable_end(request);
   request.min_size == 0 || announces_records ? confirm_end_offset(id) : run_fetch(added);
 }
 
@@ -90,13 +99,15 @@ void FetchHandler::run_fetch(Iterator fetch) {
   if (request.offset < log.get_low_watermark() || request.offset > log.end_offset) {
     return finish_fetch(fetch, Status::kOffsetOutOfRange);
   }
-  if (request.offset == log.end_offset || request.max_size == 0) {
+  if (request.offset == get_readable_end(request) || request.max_size == 0) {
     if (request.min_size > 0 && suspend_fetch(fetch->second, request.min_size)) return;
     return finish_fetch(fetch, Status::kOk);
   }
+  if (request.isolation == Isolation::kUnknown && log.transactions.end_offset > request.offset)
+    return finish_fetch(fetch, Status::kRetry);
   context_.records.read_batches(
       request.offset, request.max_size,
-      [this, id = fetch->first, read_limit = log.end_offset](Result<Buffer> batches) {
+      [this, id = fetch->first, read_limit = get_readable_end(request)](Result<Buffer> batches) {
         handle_read(id, read_limit, std::move(batches));
       });
 }
@@ -124,6 +135,12 @@ void FetchHandler::handle_read(FetchId id, Offset read_limit, Result<Buffer> bat
     if (!suspend_fetch(fetch->second, kMaxFetchSize)) finish_fetch(fetch, Status::kStorageError);
     return;
   }
+  if (const LogState& log = context_.state.log; request.isolation != Isolation::kUncommitted &&
+                                                log.transactions.end_offset > request.offset) {
+    // An aborted range of the batches can have been trimmed during the read.
+    if (request.offset < log.start_offset) return run_fetch(fetch);
+    *batches = batches->slice(0, measure_batches(*batches, read_limit).first);
+  }
   // Waiting adds nothing to a read that stopped short of the end.
   if (batches->size() < request.min_size &&
       storage::check_batch_sequence(*batches)->end >= read_limit &&
@@ -136,6 +153,8 @@ void FetchHandler::handle_read(FetchId id, Offset read_limit, Result<Buffer> bat
 
 bool FetchHandler::suspend_fetch(PendingFetch& fetch, std::size_t missing_size) {
   if (context_.loop.get_monotonic_time() >= fetch.deadline) return false;
+  // A marker makes more bytes readable than it has.
+  if (get_readable_end(fetch.request) < context_.state.log.end_offset) missing_size = 1;
   fetch.resume_size = context_.statistics.appended_bytes + missing_size;
   start_timer(fetch.deadline);
   return true;
@@ -171,15 +190,31 @@ void FetchHandler::start_timer(MonotonicTime deadline) {
 }
 
 void FetchHandler::finish_fetch(Iterator fetch, Status status, Buffer batches) {
-  fetches_.extract(fetch).mapped().responder.send_reply(make_reply(status), std::move(batches));
+  const FetchReply reply = make_reply(status, fetch->second.request, batches);
+  fetches_.extract(fetch).mapped().responder.send_reply(reply, std::move(batches));
 }
 
-FetchReply FetchHandler::make_reply(Status status) const {
+Offset FetchHandler::get_readable_end(const FetchRequest& request) const {
   const LogState& log = context_.state.log;
-  return {.status = status,
-          .leader_epoch = context_.get_visible_epoch(log.get_leader_epoch()),
-          .start_offset = log.get_low_watermark(),
-          .end_offset = log.end_offset};
+  if (request.isolation != Isolation::kCommitted) return log.end_offset;
+  return std::clamp(request.offset, log.get_stable_offset(), log.end_offset);
+}
+
+FetchReply FetchHandler::make_reply(Status status, const FetchRequest& request,
+                                    Bytes batches) const {
+  const LogState& log = context_.state.log;
+  FetchReply reply{.status = status,
+                   .leader_epoch = context_.get_visible_epoch(log.get_leader_epoch()),
+                   .start_offset = log.get_low_watermark(),
+                   .end_offset = get_readable_end(request)};
+  if (request.isolation == Isolation::kUnknown || log.transactions.end_offset == Offset{})
+    return reply;
+  reply.transactions = {.high_watermark = log.end_offset, .stable_offset = log.get_stable_offset()};
+  if (request.isolation == Isolation::kCommitted && !batches.empty()) {
+    reply.transactions->aborted_ranges = log.transactions.list_aborted_ranges(
+        request.offset, measure_batches(batches, log.end_offset).second);
+  }
+  return reply;
 }
 
 }  // namespace vrlog::partition

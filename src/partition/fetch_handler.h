@@ -45,7 +45,9 @@ class FetchHandler {
   void resume_fetches();
   void start_timer(MonotonicTime deadline);
   void finish_fetch(Iterator fetch, Status status, Buffer batches = {});
-  FetchReply make_reply(Status status) const;
+  // Returns the end of the records that request may read.
+  Offset get_readable_end(const FetchRequest& request) const;
+  FetchReply make_reply(Status status, const FetchRequest& request = {}, Bytes batches = {}) const;
 
   Context& context_;
   std::map<FetchId, PendingFetch> fetches_;

@@ -9,6 +9,7 @@
 #include "partition/retention.h"
 #include "partition/snapshot.h"
 #include "partition/span_cutter.h"
+#include "partition/transaction_handler.h"
 #include "vsr/protocol_entry.h"
 
 namespace vrlog::partition {
@@ -128,6 +129,8 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     if (version < DeleteRecordsCommand::kFirstVersion && delete_handler_.has_proposals()) {
       return "a DeleteRecords request that is in progress; try again";
     }
+    if (std::string blocker = transaction_handler_.find_revert_blocker(version); !blocker.empty())
+      return blocker;
     return log_.find_revert_blocker(version);
   }
 
@@ -141,6 +144,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
 
   void stop_leading() override {
     append_handler_.stop_leading();
+    transaction_handler_.stop_leading();
     fetch_handler_.stop_leading();
     offset_handler_.stop_leading();
     delete_handler_.stop_leading();
@@ -151,6 +155,14 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     switch (static_cast<Operation>(request.operation)) {
       case Operation::kAppend:
         return append_handler_.handle_append(request, std::move(responder));
+      case Operation::kTransactionalAppend:
+        return transaction_handler_.handle_append(request, std::move(responder));
+      case Operation::kUpdateTransaction:
+        return dispatch_request<UpdateTransactionRequest>(transaction_handler_, request,
+                                                          std::move(responder));
+      case Operation::kDescribeProducers:
+        return dispatch_request<DescribeProducersRequest>(transaction_handler_, request,
+                                                          std::move(responder));
       case Operation::kFetch:
         return dispatch_request<FetchRequest>(fetch_handler_, request, std::move(responder));
       case Operation::kCancelFetch:
@@ -173,6 +185,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
   }
 
   void flush_requests() override {
+    transaction_handler_.flush_updates();
     append_handler_.flush_appends();
     offset_handler_.flush_queries();
   }
@@ -221,7 +234,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
   void dispatch_request(auto& handler, const vsr::Request& request, Responder responder) const {
     const Result<Body> body = format::decode_value<Body>(request.body, request.version);
     if (!body) return responder.send_reply(typename Body::Reply{.status = Status::kInvalidRequest});
-    if (context_.config.is_deleted)
+    if (context_.config.is_deleted && !std::same_as<Body, UpdateTransactionRequest>)
       return responder.send_reply(typename Body::Reply{.status = Status::kRetry});
     handler.handle_request(*body, std::move(responder));
   }
@@ -284,6 +297,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
   LogState& log_ = context_.state.log;
   storage::SegmentLog& segments_ = context_.segments;
   AppendHandler append_handler_{context_};
+  TransactionHandler transaction_handler_{context_, append_handler_};
   FetchHandler fetch_handler_{context_};
   OffsetHandler offset_handler_{context_};
   DeleteHandler delete_handler_{context_};

@@ -61,6 +61,7 @@ Result<> LogState::advance_start(Offset start) {
   if (start > start_offset) partial_deletion.reset();
   start_offset = std::max(start_offset, start);
   drop_delayed_deletions(*this, start_offset);
+  transactions.trim_ranges(start_offset);
   layouts.erase(layouts.begin(), find_start_of(layouts, start_offset));
   epochs.erase(epochs.begin(), find_start_of(epochs, start_offset));
   std::erase_if(spans, [&](const RetentionSpan& span) { return span.end_offset <= start_offset; });
@@ -100,6 +101,7 @@ void PartitionState::start_epoch(LeaderEpoch epoch) {
 void PartitionState::select_format(FormatVersion version) {
   log.origins.select_format(version);
   producers.select_format(version);
+  if (version < kTransactionVersion) log.transactions = {};
   storage::SegmentLayout layout = storage::kSegmentLayout1;
   if (has_feature(version, Feature::kCompactLayout)) layout = storage::kCompactLayout;
   if (has_feature(version, Feature::kBlockLayout)) layout = storage::kBlockLayout;
@@ -123,6 +125,8 @@ Result<> PartitionState::apply_command(const AppendCommand& command) {
       return make_error(ErrorCode::kCorruption, "append command has no batch at end_offset={}",
                         log.end_offset);
     }
+    if (batch.is_transactional()) [[unlikely]]
+      TRY(log.transactions.apply_batch(batch, log.log_time));
     log.end_offset = batch.get_end_offset();
     span.max_timestamp = std::max(span.max_timestamp, batch.get_max_timestamp());
     rest = rest.subspan(batch.get_size());
@@ -174,6 +178,11 @@ Result<> PartitionState::apply_command(const SkipOffsetsCommand& command) {
   }
   log.end_offset = command.offset;
   return log.advance_start(command.offset);
+}
+
+Result<> PartitionState::apply_command(const TransactionCommand& command) {
+  log.transactions.apply_command(command);
+  return {};
 }
 
 }  // namespace vrlog::partition

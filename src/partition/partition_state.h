@@ -5,6 +5,7 @@
 #include "partition/expired_producers.h"
 #include "partition/origin_table.h"
 #include "partition/producer_table.h"
+#include "partition/transaction_table.h"
 #include "storage/segment/segment_file.h"
 
 namespace vrlog::partition {
@@ -74,6 +75,8 @@ struct LogState {
   ExpiredProducers expired_producers;
   // Empty below vsr::Origin::kFirstVersion.
   OriginTable origins;
+  // Empty below kTransactionVersion.
+  TransactionTable transactions;
 
   // The first offset that clients may read.
   Offset get_low_watermark() const {
@@ -83,6 +86,10 @@ struct LogState {
   // The low watermark without delayed_deletions.
   Offset get_restorable_offset() const {
     return partial_deletion ? partial_deletion->offset : start_offset;
+  }
+  // Kafka's last stable offset: a read_committed client reads only below it.
+  Offset get_stable_offset() const {
+    return std::max(transactions.get_stable_offset(end_offset), get_low_watermark());
   }
   LeaderEpoch get_leader_epoch() const { return epochs.back().epoch; }
   LeaderEpoch find_epoch_of_offset(Offset offset) const;
@@ -107,6 +114,7 @@ struct LogState {
     field("delayed_deletions", self.delayed_deletions, {.min = HideRecordsCommand::kFirstVersion});
     field("expired_producers", self.expired_producers, {.min = ExpiredProducers::kFirstVersion});
     field("origins", self.origins, {.min = vsr::Origin::kFirstVersion});
+    field("transactions", self.transactions, Feature::kTransactions);
   }
 };
 
@@ -125,6 +133,7 @@ struct PartitionState {
   Result<> apply_command(const HideRecordsCommand& command);
   Result<> apply_command(const UndeleteRecordsCommand& command);
   Result<> apply_command(const SkipOffsetsCommand& command);
+  Result<> apply_command(const TransactionCommand& command);
 };
 
 }  // namespace vrlog::partition

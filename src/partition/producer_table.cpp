@@ -65,7 +65,7 @@ void ProducerTable::apply_batches(Bytes batches, LogTime log_time) {
   for (std::size_t run_length = 0; !batches.empty();) {
     const BatchView batch(batches);
     batches = batches.subspan(batch.get_size());
-    if (!batch.is_idempotent()) continue;
+    if (!batch.is_idempotent() || batch.is_marker()) continue;
     run[run_length++] = {
         .base_sequence = batch.get_base_sequence(),
         .record_count = batch.get_record_count(),
@@ -76,7 +76,8 @@ void ProducerTable::apply_batches(Bytes batches, LogTime log_time) {
     const std::int64_t producer_id = batch.get_producer_id();
     if (run_length < run.size() && !batches.empty() &&
         BatchView(batches).get_producer_id() == producer_id &&
-        BatchView(batches).get_producer_epoch() == batch.get_producer_epoch()) {
+        BatchView(batches).get_producer_epoch() == batch.get_producer_epoch() &&
+        !BatchView(batches).is_marker()) {
       continue;
     }
     const std::uint32_t count = std::exchange(run_length, 0);

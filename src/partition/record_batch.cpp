@@ -188,12 +188,13 @@ tl::expected<void, BatchError> validate_header(BatchView batch, const BatchLimit
                             "compression type={} is not supported in this request version",
                             static_cast<int>(compression));
   }
-  const unsigned allowed_bits =
-      kCompressionMask | (limits.is_mirror_target ? kLogAppendTimeBit : 0U);
+  const unsigned allowed_bits = kCompressionMask |
+                                (limits.is_mirror_target ? kLogAppendTimeBit : 0U) |
+                                (batch.is_idempotent() ? storage::kTransactionalBit : 0U);
   if ((batch.get_attributes() & ~allowed_bits) != 0) {
     return make_batch_error(Status::kInvalidRecord,
-                            "attributes={:#x} are not supported: a producer cannot send "
-                            "transactional, control or log-append-time batches",
+                            "attributes={:#x} are not supported: a producer cannot send control or "
+                            "log-append-time batches, or transactional ones without a producer ID",
                             batch.get_attributes());
   }
   if ((batch.get_base_offset() != Offset{0} && !limits.is_mirror_target) ||
@@ -262,7 +263,9 @@ void write_record_body(auto& writer, const Record& record, std::int64_t base_tim
   copy.append(bytes.first(kBatchHeaderSize));
   copy.append(payload);
   batch_field::Length::store(copy.data(), copy.size() - batch_field::Length::kEnd);
-  batch_field::Attributes::store(copy.data(), static_cast<std::uint16_t>(*limits.compression));
+  batch_field::Attributes::store(copy.data(),
+                                 (BatchView(bytes).get_attributes() & ~kCompressionMask) |
+                                     static_cast<std::uint16_t>(*limits.compression));
   set_max_timestamp(copy, max_timestamp);
   if (auto result = validate_framing(copy, limits); !result) return result;
   batch = copy.finish();
@@ -377,7 +380,8 @@ Buffer build_batch(std::span<const Record> records, const BatchOptions& options)
   batch_field::Length::store(header, batch.size() - batch_field::Length::kEnd);
   batch_field::PartitionLeaderEpoch::store(header, -1);
   batch_field::Magic::store(header, kBatchMagic);
-  batch_field::Attributes::store(header, static_cast<std::uint16_t>(options.compression));
+  batch_field::Attributes::store(
+      header, options.attributes | static_cast<std::uint16_t>(options.compression));
   batch_field::LastOffsetDelta::store(header, records.size() - 1);
   batch_field::BaseTimestamp::store(header, records.front().timestamp);
   batch_field::ProducerId::store(header, options.producer_id);

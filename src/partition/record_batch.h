@@ -77,6 +77,8 @@ struct BatchOptions {
   std::int64_t producer_id = -1;
   std::int16_t producer_epoch = -1;
   std::int32_t base_sequence = -1;
+  // The bits other than the codec.
+  std::uint16_t attributes = 0;
 };
 
 // Returns a batch as a producer sends it. records must not be empty.

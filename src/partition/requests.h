@@ -6,6 +6,7 @@
 #include "partition/command.h"
 #include "partition/mirrored_batches.h"
 #include "partition/status.h"
+#include "partition/transaction_table.h"
 #include "storage/segment/batch_view.h"
 #include "vsr/request.h"
 
@@ -24,8 +25,15 @@ enum class Operation : std::uint8_t {
   kEpochEnd,
   kDeleteRecords,
   kUndeleteRecords,
-  kPreviewRetention
+  kPreviewRetention,
+  kTransactionalAppend,
+  kUpdateTransaction,
+  kDescribeProducers,
 };
+
+// Whether a read includes open transactions. A node that sees a format below kTransactionVersion
+// cannot say, and gets no records from a partition that has transactions.
+BOOST_DEFINE_FIXED_ENUM_CLASS(Isolation, std::uint8_t, kUnknown, kUncommitted, kCommitted)
 
 // A request and its reply have the oldest version that holds them, which the primary reads
 // whichever build it runs.
@@ -44,12 +52,84 @@ struct AppendReply {
   // -1 unless the batch has a log-append timestamp.
   std::int64_t append_time = -1;
   Offset start_offset{-1};
+  // For kUnprovenConnection: the Sender::proven_version for a retry of the batch.
+  std::uint64_t fence_version = 0;
 
   static void visit_fields(auto& self, auto& field) {
     field("status", self.status);
     field("base_offset", self.base_offset);
     field("append_time", self.append_time);
     field("start_offset", self.start_offset);
+    field("fence_version", self.fence_version, Feature::kTransactions);
+  }
+};
+
+// The reply is an AppendReply.
+struct TransactionalAppendRequest {
+  static constexpr FormatVersion kFirstVersion = kTransactionVersion;
+  static constexpr Operation kOperation = Operation::kTransactionalAppend;
+
+  std::string transactional_id;
+  Sender sender;
+  // It has passed validate_batch.
+  Buffer batch;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("transactional_id", self.transactional_id);
+    field("sender", self.sender);
+    field("batch", self.batch);
+  }
+};
+
+// Every status but kOk asks for a retry.
+struct UpdateTransactionReply {
+  static constexpr FormatVersion kFirstVersion = kTransactionVersion;
+
+  Status status = Status::kOk;
+
+  static void visit_fields(auto& self, auto& field) { field("status", self.status); }
+};
+
+// A deleted topic executes it too, because it can be undeleted.
+struct UpdateTransactionRequest : TransactionUpdate {
+  static constexpr Operation kOperation = Operation::kUpdateTransaction;
+  using Reply = UpdateTransactionReply;
+};
+
+struct DescribeProducersReply {
+  static constexpr FormatVersion kFirstVersion = kTransactionVersion;
+
+  Status status = Status::kOk;
+  LogTime log_time;
+  // By producer ID.
+  std::map<std::int64_t, TransactionalProducer> producers;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("status", self.status);
+    field("log_time", self.log_time);
+    field("producers", self.producers);
+  }
+};
+
+struct DescribeProducersRequest {
+  static constexpr FormatVersion kFirstVersion = kTransactionVersion;
+  static constexpr Operation kOperation = Operation::kDescribeProducers;
+  using Reply = DescribeProducersReply;
+
+  static void visit_fields(auto& /*self*/, auto& /*field*/) {}
+};
+
+// What a fetch reports of a partition that has transactions.
+struct FetchedTransactions {
+  Offset high_watermark;
+  Offset stable_offset;
+  // For Isolation::kCommitted: those that the returned batches can belong to.
+  std::vector<AbortedRange> aborted_ranges;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("high_watermark", self.high_watermark);
+    field("stable_offset", self.stable_offset);
+    field("aborted_ranges", self.aborted_ranges);
   }
 };
 
@@ -58,14 +138,16 @@ struct FetchReply {
   Status status = Status::kOk;
   LeaderEpoch leader_epoch;
   Offset start_offset;
-  // The high watermark.
+  // Where the records that the request may read end. Without transactions, the high watermark.
   Offset end_offset;
+  std::optional<FetchedTransactions> transactions;
 
   static void visit_fields(auto& self, auto& field) {
     field("status", self.status);
     field("leader_epoch", self.leader_epoch);
     field("start_offset", self.start_offset);
     field("end_offset", self.end_offset);
+    field("transactions", self.transactions, Feature::kTransactions);
   }
 };
 
@@ -83,6 +165,7 @@ struct FetchRequest {
   // Unless it is 0, a later FetchRequest or CancelFetchRequest with the same token ends the wait,
   // with no data. Choose it at random for each connection.
   std::uint64_t wait_token = 0;
+  Isolation isolation = Isolation::kUnknown;
 
   static void visit_fields(auto& self, auto& field) {
     field("offset", self.offset);
@@ -90,6 +173,7 @@ struct FetchRequest {
     field("min_size", self.min_size);
     field("max_wait_ms", self.max_wait_ms);
     field("wait_token", self.wait_token);
+    field("isolation", self.isolation, Feature::kTransactions);
   }
 };
 
@@ -130,8 +214,12 @@ struct ListOffsetRequest {
   using Reply = ListOffsetReply;
 
   std::int64_t timestamp = kLatestTimestamp;
+  Isolation isolation = Isolation::kUnknown;
 
-  static void visit_fields(auto& self, auto& field) { field("timestamp", self.timestamp); }
+  static void visit_fields(auto& self, auto& field) {
+    field("timestamp", self.timestamp);
+    field("isolation", self.isolation, Feature::kTransactions);
+  }
 };
 
 struct EpochEndReply {
@@ -249,9 +337,22 @@ inline bool is_duplicate_lookup(const vsr::Request& request) {
 
 template <typename Body>
 vsr::Request make_request(const Body& body) {
+  FormatVersion version = get_request_version<Body>();
+  if constexpr (requires { body.isolation; }) {
+    if (body.isolation != Isolation::kUnknown) version = kTransactionVersion;
+  }
   return {.operation = static_cast<std::uint8_t>(Body::kOperation),
-          .version = get_request_version<Body>(),
-          .body = format::encode_value(body, get_request_version<Body>())};
+          .version = version,
+          // For the marker.
+          .offset_count = std::same_as<Body, UpdateTransactionRequest> ? 1U : 0U,
+          .body = format::encode_value(body, version)};
+}
+
+inline vsr::Request make_append_request(const TransactionalAppendRequest& append) {
+  vsr::Request request = make_request(append);
+  request.offset_count = storage::BatchView(append.batch).get_offset_count();
+  request.is_ordered = true;
+  return request;
 }
 
 inline AppendReply make_append_reply(const vsr::AppendResult& result) {
@@ -270,7 +371,13 @@ Result<Body> parse_reply(const vsr::Reply& reply) {
   if constexpr (std::same_as<Body, AppendReply>) {
     if (reply.append_result) return make_append_reply(*reply.append_result);
   }
-  return format::decode_value<Body>(reply.body, get_request_version<Body>());
+  FormatVersion version = get_request_version<Body>();
+  // A reply has the version of its request. These have a fixed size below kTransactionVersion.
+  if constexpr (std::same_as<Body, AppendReply> || std::same_as<Body, FetchReply>) {
+    if (reply.body.size() > format::get_encoded_size(Body{}, version))
+      version = kTransactionVersion;
+  }
+  return format::decode_value<Body>(reply.body, version);
 }
 
 }  // namespace vrlog::partition

@@ -23,6 +23,11 @@ void register_schemas(format::Catalog& catalog) {
   catalog.add_type<UndeleteRecordsRequest>("partition.UndeleteRecordsRequest");
   catalog.add_type<PreviewRetentionRequest>("partition.PreviewRetentionRequest");
   catalog.add_type<PreviewRetentionReply>("partition.PreviewRetentionReply");
+  catalog.add_type<TransactionalAppendRequest>("partition.TransactionalAppendRequest");
+  catalog.add_type<UpdateTransactionRequest>("partition.UpdateTransactionRequest");
+  catalog.add_type<UpdateTransactionReply>("partition.UpdateTransactionReply");
+  catalog.add_type<DescribeProducersRequest>("partition.DescribeProducersRequest");
+  catalog.add_type<DescribeProducersReply>("partition.DescribeProducersReply");
   catalog.add_type<storage::SegmentIndex>("storage.SegmentIndex");
 }
 

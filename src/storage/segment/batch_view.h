@@ -49,6 +49,9 @@ inline constexpr std::size_t kBatchHeaderSize = batch_field::RecordCount::kEnd;
 inline constexpr std::uint8_t kBatchMagic = 2;
 // The bits of Attributes that name the codec.
 inline constexpr std::uint16_t kCompressionMask = 0x07;
+inline constexpr std::uint16_t kTransactionalBit = 0x10;
+// Set, with kTransactionalBit, for the marker that ends a transaction.
+inline constexpr std::uint16_t kControlBit = 0x20;
 // No setting admits a larger batch, so a larger length in a file is damage.
 inline constexpr std::size_t kMaxStoredBatchSize = std::size_t{16} << 20U;
 
@@ -85,6 +88,8 @@ class BatchView {
   std::int32_t get_base_sequence() const { return batch_field::BaseSequence::load(data_); }
   std::int32_t get_record_count() const { return batch_field::RecordCount::load(data_); }
   bool is_idempotent() const { return get_producer_id() >= 0; }
+  bool is_transactional() const { return (get_attributes() & kTransactionalBit) != 0; }
+  bool is_marker() const { return (get_attributes() & kControlBit) != 0; }
 
  private:
   const std::uint8_t* data_;
