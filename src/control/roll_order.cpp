@@ -1,0 +1,51 @@
+#include "control/roll_order.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+namespace vrlog::control {
+
+Result<> check_release_name(const std::string& release) {
+  constexpr std::size_t kMaxSize = 100;
+  const auto is_allowed = [](char character) {
+    return absl::ascii_isalnum(character) ||
+           std::string_view("._+~-").find(character) != std::string_view::npos;
+  };
+  if (!release.empty() && release.size() <= kMaxSize && absl::ascii_isalnum(release.front()) &&
+      std::ranges::all_of(release, is_allowed))
+    return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "release={:?} must name a directory in each node's release_directory: at most "
+                    "{} letters, digits and characters of \"._+~-\", the first a letter or a digit",
+                    release.substr(0, 2 * kMaxSize), kMaxSize);
+}
+
+std::optional<RollStep> find_roll_step(const FleetRoll& roll, const NodeInfo& node) {
+  if (node.state == NodeState::kDecommissioned) return std::nullopt;
+  const std::optional<RollStep>& stored = node.roll_step;
+  if (stored && stored->roll_id == roll.id) return stored;
+  // A node that joins after the end of a roll has no part in it.
+  if (!roll.is_roll_back())
+    return roll.phase == RollPhase::kComplete ? std::nullopt
+                                              : std::optional(RollStep{.roll_id = roll.id});
+  if (!stored || stored->roll_id != roll.undone_roll_id || stored->previous_build_id.empty())
+    return std::nullopt;
+  return RollStep{.roll_id = roll.id, .previous_build_id = stored->previous_build_id};
+}
+
+std::optional<RollOrder> find_roll_order(const ClusterMetadata& metadata, NodeId node,
+                                         net::ProcessId process) {
+  const std::optional<FleetRoll>& roll = metadata.roll.fleet_roll;
+  const NodeInfo* info = metadata.find_node(node);
+  if (!roll || !roll->is_active() || info == nullptr || info->process_id != process)
+    return std::nullopt;
+  const std::optional<RollStep> step = find_roll_step(*roll, *info);
+  if (!step) return std::nullopt;
+  return RollOrder{.roll_id = roll->id,
+                   .release = roll->release,
+                   .is_roll_back = roll->is_roll_back(),
+                   .state = step->state};
+}
+
+}  // namespace vrlog::control
