@@ -28,7 +28,7 @@ run: build
 	@PYTHONPATH=tests $(PYTHON) scripts/run_demo.py
 
 build-tests: test-packages build/tools/promtool
-	$(call build_targets,release,all)
+	$(call build_targets,release,all vrlog-defective)
 	$(PYTHON) scripts/build_releases.py $(JOBS) 1.5.0 --patches tests/harness/releases/patches
 	PYTHONPATH=tests $(PYTHON) -m harness.current_librdkafka
 

@@ -17,6 +17,8 @@ Json convert_argument(const Arguments& arguments, const Option& option) {
     case ValueType::kPositive:
       return option.is_list ? Json(arguments.get_integers(name))
                             : Json(arguments.get_integer(name));
+    case ValueType::kDuration:
+      return arguments.get_duration(name) / 1ms;
     case ValueType::kSize:
       return arguments.get_size(name);
     case ValueType::kKeyValue:
@@ -49,7 +51,8 @@ Result<> run_admin_command(const AdminCommand& command, const Arguments& argumen
   AdminCall call{AdminClient(arguments), arguments, command.operation, Json::object()};
   for (const auto& [key, option] : command.parameters) {
     if (option.type == ValueType::kKeyValue) TRY(check_repeated_keys(arguments, option.name));
-    if (arguments.has_value(option.name)) call.request[key] = convert_argument(arguments, option);
+    if (!key.empty() && arguments.has_value(option.name))
+      call.request[key] = convert_argument(arguments, option);
   }
   const Json response = TRY(command.run_call(call));
   print_result(arguments, response, [&](const Json&) {

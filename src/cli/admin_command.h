@@ -5,7 +5,8 @@
 // Commands that are one operation of the admin API.
 namespace vrlog::cli {
 
-// An option, and the key of the request that receives its value.
+// An option, and the key of the request that receives its value. A duration becomes
+// milliseconds. With an empty key, the option is only for AdminCommand::run_call.
 struct Parameter {
   std::string key;
   Option option;

@@ -1,6 +1,7 @@
 #include "cli/cluster_status.h"
 
 #include "cli/admin_command.h"
+#include "cli/roll_command.h"
 
 namespace vrlog::cli {
 namespace {
@@ -98,6 +99,9 @@ void print_cluster_status(const Json& status) {
                         ? "Control: nodes {control_nodes}; primary {control_primary}"
                         : "Control: nodes {control_nodes}; NO quorum, so this status may be stale")(
       status);
+  if (const Json roll = status.value("roll", Json());
+      !roll.is_null() && !roll.at("waiting_for").get_ref<const std::string&>().empty())
+    fmt::print("{}\n", describe_roll(roll));
   print_builds(status.at("nodes"));
   print_nodes(status.at("nodes"));
   print_unhealthy_groups(status);

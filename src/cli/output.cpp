@@ -6,6 +6,17 @@
 #include <array>
 
 namespace vrlog::cli {
+namespace {
+
+std::string format_remaining_time(std::int64_t time_ms) {
+  const std::int64_t seconds = (time_ms + 999) / 1000;
+  if (seconds < 120) return fmt::format("{}s", seconds);
+  const std::int64_t minutes = (seconds + 30) / 60;
+  return minutes < 60 ? fmt::format("{}m", minutes)
+                      : fmt::format("{}h{:02}m", minutes / 60, minutes % 60);
+}
+
+}  // namespace
 
 void print_json(const Json& value) {
   fmt::print("{}\n", value.dump(2, ' ', false, Json::error_handler_t::replace));
@@ -37,6 +48,7 @@ std::string format_value(const Json& value) {
 }
 
 std::string format_field(const std::string& key, const Json& value) {
+  if (key == "remaining_ms" && value.is_number()) return format_remaining_time(value);
   const bool is_size = (key == "bytes" || key.ends_with("_bytes")) && value.is_number();
   return is_size ? format_bytes(value) : format_value(value);
 }

@@ -24,7 +24,8 @@ void print_result(const Arguments& arguments, const Json& result,
 // with control characters is quoted and escaped.
 std::string format_value(const Json& value);
 
-// Like format_value, but the value of a key that ends in "_bytes" is shown with a unit.
+// Like format_value, but the value of a key that ends in "_bytes", or is "remaining_ms", is shown
+// with a unit.
 std::string format_field(const std::string& key, const Json& value);
 
 // Returns integers as sorted ranges, such as "1-3,7". A long result ends with a count of the rest.

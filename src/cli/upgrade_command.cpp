@@ -3,6 +3,7 @@
 
 #include "cli/admin_command.h"
 #include "cli/commands.h"
+#include "cli/roll_command.h"
 #include "format/support.h"
 #include "node/config/toml.h"
 #include "node/process/build_info.h"
@@ -48,6 +49,7 @@ Result<Json> fetch_status(AdminCall& call) {
 }
 
 void print_status(const Json& status) {
+  print_roll(status);
   make_line_printer(
       "Format version   {format_level} (floor {format_floor}); every node supports "
       "{max_common_format_version}\n"
@@ -115,8 +117,9 @@ Command make_upgrade_command() {
       {"format_version", {"--format-version", "The version to activate.", ValueType::kPositive}}};
   return make_admin_group(
       "upgrade", "Control a roll and the cluster's format version.",
-      {{"upgrade.status",
-        "Show builds, formats, permits and the releases that rollback reaches.",
+      {make_roll_start_command(),
+       {"upgrade.status",
+        "Show the roll, builds, formats, permits and the releases that rollback reaches.",
         {},
         print_status,
         fetch_status},
@@ -125,20 +128,18 @@ Command make_upgrade_command() {
        {"upgrade.revert", "Undo the last finalize, so that rollback works again.", change,
         print_format_change, call_revert, "10m"},
        {"upgrade.pause",
-        "Until `resume`, grant no restart permits except for a later rollback.",
+        "Until `resume`, stop the roll and grant no restart permits except for a later rollback.",
         {},
         print_status,
         fetch_status},
        {"upgrade.resume",
-        "Grant restart permits again, also to builds that failed.",
-        {},
+        "Continue the roll and grant restart permits again, also to builds that failed.",
+        {{"skip_comparison",
+          {"--skip-comparison", "Worse latency or errors do not pause this roll again.",
+           ValueType::kFlag}}},
         print_status,
         fetch_status},
-       {"upgrade.abort",
-        "Fail every `node upgrade` that waits for a permit. It does not end `pause`.",
-        {},
-        print_status,
-        fetch_status}});
+       make_roll_abort_command(print_status, fetch_status)});
 }
 
 }  // namespace vrlog::cli

@@ -2,6 +2,7 @@
 
 #include <numeric>
 #include <span>
+#include <utility>
 
 #include "control/reports.h"
 #include "kafka/server.h"
@@ -19,13 +20,21 @@ class LoadMeter {
   void add_sample(MonotonicTime now, std::span<const kafka::ServerStatistics> shards) {
     if (!is_sample_due(now)) return;
     std::uint64_t record_count = 0;
+    std::uint64_t batch_count = 0;
+    std::uint64_t refused_count = 0;
     LatencyHistogram latency;
     for (const kafka::ServerStatistics& shard : shards) {
       record_count += shard.appended_record_count;
+      batch_count += shard.appended_batch_count;
+      refused_count += shard.refused_batch_count;
       latency += shard.append_latency;
     }
     records_per_second_ = (record_count - record_count_) * 1000 / ((now - sample_time_) / 1ms);
-    append_p99_ = estimate_recent_p99(latency);
+    service_ = {.acknowledged_count = static_cast<std::uint32_t>(
+                    batch_count - std::exchange(batch_count_, batch_count)),
+                .refused_count = static_cast<std::uint32_t>(
+                    refused_count - std::exchange(refused_count_, refused_count)),
+                .p99_us = static_cast<std::uint32_t>(estimate_recent_p99(latency) / 1us)};
     sample_time_ = now;
     ++sample_count_;
     record_count_ = record_count;
@@ -34,7 +43,8 @@ class LoadMeter {
 
   control::NodeReport add_load(control::NodeReport report) const {
     report.records_per_second = records_per_second_;
-    report.append_p99_us = append_p99_ / 1us;
+    report.append_p99_us = service_.p99_us;
+    report.load = {.service = service_};
     return report;
   }
 
@@ -65,9 +75,11 @@ class LoadMeter {
   MonotonicTime sample_time_;
   std::uint64_t sample_count_ = 0;
   std::uint64_t record_count_ = 0;
+  std::uint64_t batch_count_ = 0;
+  std::uint64_t refused_count_ = 0;
   LatencyHistogram latency_;
   std::uint64_t records_per_second_ = 0;
-  Duration append_p99_{};
+  control::ServiceSample service_;
 };
 
 }  // namespace vrlog::node

@@ -474,6 +474,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
 
   void publish_metadata(std::shared_ptr<const control::ClusterMetadata> metadata) override {
     all_shards_.post_to_all([metadata](Shard& shard) { shard.apply_metadata(metadata); });
+    environment_.publish_roll_order(
+        control::find_roll_order(*metadata, options_.node_id, identity_.process_id));
     if (!levels_ || is_releasing_) return;
     levels_->poll_shards(std::move(metadata));
     deletion_confirmer_.confirm_deletions(*agent_);

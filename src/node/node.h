@@ -8,6 +8,7 @@
 
 #include "base/function.h"
 #include "base/result.h"
+#include "control/roll_order.h"
 #include "io/event_loop.h"
 #include "node/load/usage.h"
 #include "node/options.h"
@@ -35,6 +36,8 @@ class NodeEnvironment {
   virtual bool has_witnessing_predecessor() const { return false; }
   // The problems of the process and its machine.
   virtual NodeProblems list_problems() { return {}; }
+  // Follows each change of the metadata.
+  virtual void publish_roll_order(const std::optional<control::RollOrder>& /*order*/) {}
 };
 
 // A client connection between two requests, as one process passes it to its successor.

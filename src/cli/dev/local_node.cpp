@@ -114,6 +114,15 @@ Result<std::vector<LocalNode>> find_local_nodes(const Path& cluster_directory,
   return nodes;
 }
 
+void link_release_directory(const std::vector<LocalNode>& nodes) {
+  // An existing directory or link stays.
+  std::error_code error;
+  for (const LocalNode& node : nodes) {
+    create_directory(node.directory.parent_path() / "releases", error);
+    create_directory_symlink("../releases", node.directory / "releases", error);
+  }
+}
+
 std::vector<LocalNode> select_stopped_nodes(std::vector<LocalNode> nodes) {
   const auto processes = find_node_processes();
   std::erase_if(nodes, [&](const LocalNode& node) {
@@ -148,6 +157,7 @@ Result<> stop_nodes(const std::vector<LocalNode>& nodes, int signal_number, Dura
 Result<> NodeLauncher::start_nodes(const std::vector<LocalNode>& nodes,
                                    const std::optional<Path>& binary, Duration timeout) {
   TRY(wait_for_exits(nodes, {}, timeout));
+  link_release_directory(nodes);
   if (binary) {
     TRY(check_binary_release(*binary, nodes.front().directory / "version.json"));
     report_other_binaries(nodes, *binary);

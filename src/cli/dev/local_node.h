@@ -28,6 +28,9 @@ struct LocalNode {
 Result<std::vector<LocalNode>> find_local_nodes(const Path& cluster_directory,
                                                 const std::vector<std::int64_t>& node_ids = {});
 
+// Links each node to DIR/releases. A setting would keep older releases from reading node.toml.
+void link_release_directory(const std::vector<LocalNode>& nodes);
+
 std::vector<LocalNode> select_stopped_nodes(std::vector<LocalNode> nodes);
 
 // Signals all nodes at once, and waits until they have exited.

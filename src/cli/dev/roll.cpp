@@ -43,6 +43,7 @@ Result<std::string> fetch_waiting_reason(const LocalNode& node) {
 }  // namespace
 
 Result<> roll_nodes(const std::vector<LocalNode>& nodes, const node::UpgradeOptions& options) {
+  link_release_directory(nodes);
   std::map<pid_t, LocalNode> workers;
   for (const LocalNode& node : nodes) workers.emplace(TRY(start_worker(node, options)), node);
   MonotonicTime progress_time = std::chrono::steady_clock::now();

@@ -252,6 +252,7 @@ Result<Json> get_cluster_status(ClusterView& view, const Arguments& arguments) {
   Json status{{"cluster_id", fmt::format("{:016x}", metadata.cluster_id)},
               {"metadata_version", metadata.version},
               {"has_control_quorum", has_quorum},
+              {"roll", make_roll_json(view)},
               {"control_primary", has_quorum ? Json(view.control_primary) : Json()},
               {"control_nodes", metadata.find_assignment(kControlGroup)->list_member_nodes()},
               {"format_level", metadata.formats.level},

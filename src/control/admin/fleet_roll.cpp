@@ -28,12 +28,6 @@ Result<std::optional<Duration>> find_duration(const Arguments& arguments, std::s
 
 }  // namespace
 
-std::string_view get_roll_state_name(const RollState& state) {
-  if (!state.fleet_roll) return {};
-  if (state.fleet_roll->is_active() && !state.pause_reason.empty()) return "paused";
-  return kPhaseNames.at(static_cast<std::size_t>(state.fleet_roll->phase));
-}
-
 Json make_roll_json(const ClusterView& view) {
   const RollState& state = view.get_metadata().roll;
   if (!state.fleet_roll) return nullptr;
@@ -42,7 +36,7 @@ Json make_roll_json(const ClusterView& view) {
   Json json{{"roll_id", roll.id},
             {"release", roll.release},
             {"is_roll_back", roll.is_roll_back()},
-            {"state", get_roll_state_name(state)},
+            {"state", kPhaseNames.at(static_cast<std::size_t>(roll.phase))},
             {"duration_ms", roll.duration_ms},
             {"soak_ms", roll.soak_ms},
             {"node_count", participants.size()},
@@ -62,6 +56,7 @@ Json make_roll_json(const ClusterView& view) {
   }
   if (!roll.is_active()) return json;
   if (!state.pause_reason.empty()) {
+    json["state"] = "paused";
     json["waiting_for"] = "`vrlog upgrade resume` or `vrlog upgrade abort`: " + state.pause_reason;
   } else if (!view.has_control_quorum()) {
     json["waiting_for"] = "a control quorum";

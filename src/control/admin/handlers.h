@@ -27,6 +27,8 @@ Handler drain_node, undrain_node, decommission_node, recommission_node, drain_ra
 // upgrades.cpp
 Handler request_permit, return_permit, pause_upgrade, resume_upgrade, abort_upgrade,
     get_upgrade_status, finalize_upgrade, revert_upgrade;
+// fleet_roll.cpp
+Handler start_upgrade, get_roll_progress, report_roll_step;
 // quotas.cpp
 Handler set_quota, delete_quota, list_quotas;
 // users.cpp
@@ -42,6 +44,8 @@ Json make_topic_json(const ClusterView& view, const TopicDefinition& topic,
                      std::size_t partition_count);
 Json make_partition_json(const ClusterView& view, GroupId group);
 Json make_builds_json(const ClusterView& view);
+// Returns null if there has been no `upgrade start`.
+Json make_roll_json(const ClusterView& view);
 
 // Fails for a poll, which must not start again a process that something else has ended.
 Result<> check_may_start(const Arguments& arguments, std::string_view process_name);

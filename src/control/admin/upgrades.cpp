@@ -1,6 +1,7 @@
 #include "control/admin/handlers.h"
 #include "control/policy/formats.h"
 #include "control/policy/permits.h"
+#include "control/policy/roll/fleet_roll.h"
 #include "control/primary/broadcast_schedule.h"
 #include "format/support.h"
 
@@ -74,6 +75,7 @@ void add_roll_status(const ClusterView& view, Json& status) {
   status["pause_reason"] = roll.pause_reason.empty() && has_mismatch
                                ? "state digests differ, so only a rollback is permitted"
                                : roll.pause_reason;
+  status["roll"] = make_roll_json(view);
   status["permit_holders"] = list_permit_holders(view.get_metadata());
   for (const char* name : {"blocked_builds", "waiting_nodes", "digest_mismatches"})
     status[name] = Json::array();
@@ -168,19 +170,28 @@ Result<Json> pause_upgrade(ClusterView& view, const Arguments& arguments) {
   RollState roll = view.get_metadata().roll;
   roll.pause_reason = "`vrlog upgrade pause` was run";
   roll.failed_nodes.clear();
+  if (roll.fleet_roll) roll.fleet_roll->has_paused_itself = false;
   for (auto& [node, request] : view.permit_requests) request.precedes_pause = true;
   view.change_metadata({.roll = std::move(roll)});
   return get_upgrade_status(view, arguments);
 }
 
 Result<Json> resume_upgrade(ClusterView& view, const Arguments& arguments) {
+  const bool should_skip_comparison = TRY(arguments.get_value("skip_comparison", false));
   release_abandoned_permits(view);
   view.roll_start_time = view.now;
-  view.change_metadata({.roll = RollState{.abort_count = view.get_metadata().roll.abort_count}});
+  const RollState& paused = view.get_metadata().roll;
+  RollState roll{.abort_count = paused.abort_count, .fleet_roll = paused.fleet_roll};
+  if (roll.fleet_roll) {
+    roll.fleet_roll->has_paused_itself = false;
+    if (should_skip_comparison) roll.fleet_roll->compares_service = false;
+  }
+  view.change_metadata({.roll = std::move(roll)});
   return get_upgrade_status(view, arguments);
 }
 
 Result<Json> abort_upgrade(ClusterView& view, const Arguments& arguments) {
+  TRY(abort_fleet_roll(view, TRY(arguments.get_value("roll_back", false))));
   RollState roll = view.get_metadata().roll;
   ++roll.abort_count;
   // The pause after a failure belongs to the aborted roll. An operator's lasts until `resume`.

@@ -8,7 +8,7 @@
 #include "control/leader_table.h"
 #include "control/metadata.h"
 #include "control/options.h"
-#include "control/policy/roll_progress.h"
+#include "control/policy/roll/progress.h"
 #include "control/policy/topic_timers.h"
 #include "control/reports.h"
 #include "format/features.h"

@@ -157,6 +157,8 @@ bool has_permit_ended(const ClusterView& view, const NodeInfo& node) {
 void update_automatic_pause(ClusterView& view) {
   const ClusterMetadata& metadata = view.get_metadata();
   RollState roll = metadata.roll;
+  // Such a roll has gates of its own, and continues around a node that has failed.
+  if (roll.fleet_roll && roll.fleet_roll->is_active()) return;
   if (!roll.pause_reason.empty() && roll.failed_nodes.empty()) return;
   for (const NodeId node : view.get_down_nodes()) {
     const NodeObservation& observation = view.get_observation(node);

@@ -11,6 +11,7 @@
 #include "control/policy/history.h"
 #include "control/policy/permits.h"
 #include "control/policy/repair.h"
+#include "control/policy/roll/fleet_roll.h"
 #include "control/policy/topic_lifecycle.h"
 
 namespace vrlog::control {
@@ -208,6 +209,7 @@ void Primary::supervise_cluster() {
   advance_topic_lifecycles(view_);
   // Plans need the reports of all nodes that are up.
   if (observation_start_time_) return;
+  advance_fleet_roll(view_);
   advance_format_change(view_);
   planner_.handle_tick();
   if (view_.now >= next_decommission_time_) {

@@ -33,6 +33,7 @@ struct NodeConfig {
   // Absolute paths, or empty if unset.
   std::string pid_file;
   std::string binary_link;
+  std::string release_directory;
   std::string tls_ca_file;
   std::string tls_certificate_file;
   std::string tls_key_file;

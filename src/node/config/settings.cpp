@@ -99,6 +99,10 @@ std::vector<Setting> bind_process_settings(NodeConfig& config) {
       {"binary_link", bind_path(config.binary_link),
        "A symbolic link that the node durably points to the binary that it runs. Supervisors "
        "start the node through it."},
+      {"release_directory", bind_path(config.release_directory),
+       "`upgrade start --release NAME` runs NAME/vrlog in it. Default: releases beside node.toml "
+       "if "
+       "that exists, and otherwise /usr/lib/vrlog/releases."},
   };
 }
 

@@ -3,6 +3,7 @@
 #include "node/process/channel.h"
 #include "node/process/node_runtime.h"
 #include "node/process/supervision.h"
+#include "node/process/upgrade_requester.h"
 
 namespace vrlog::node {
 
@@ -19,6 +20,11 @@ struct NodeProcess {
 // Serves one `node upgrade` command as the predecessor. Returns whether this process has released
 // its storage and must exit, or an error if it has done so and no successor serves the node.
 Result<bool> serve_upgrade(NodeProcess& process, Channel command);
+// The same for any requester.
+Result<bool> perform_upgrade(NodeProcess& process, UpgradeRequester& requester,
+                             UpgradeRequest request);
+// Runs only the preflight of binary, which changes nothing.
+Result<BuildInfo> check_upgrade(NodeProcess& process, const std::string& binary);
 
 // Boots the node as the successor. It returns once this process is responsible for the node.
 Result<> take_over_node(NodeProcess& process, Channel& predecessor);

@@ -12,6 +12,7 @@
 #include "node/node.h"
 #include "node/process/certificate_monitor.h"
 #include "node/process/loop_threads.h"
+#include "node/process/roll_mailbox.h"
 #include "node/process/witness_directory.h"
 
 namespace vrlog::node {
@@ -54,12 +55,16 @@ class NodeRuntime final : private NodeEnvironment {
   const ConfigSource& get_source() const { return source_; }
   const NodeConfig& get_config() const { return config_; }
   io::ListenerTable& get_listeners() { return *listeners_; }
+  RollMailbox& get_roll_mailbox() { return roll_mailbox_; }
 
  private:
   io::VolatileMemory& get_volatile_memory() override { return volatile_memory_; }
   LoopPool* get_loop_pool() override { return &loops_; }
   bool has_witnessing_predecessor() const override { return has_predecessor_; }
   NodeProblems list_problems() override { return list_process_problems(); }
+  void publish_roll_order(const std::optional<control::RollOrder>& order) override {
+    roll_mailbox_.publish_order(order);
+  }
   Result<std::unique_ptr<io::EventLoop>> create_volume_loop(io::EventLoop& loop) override;
   Result<> create_node();
   void stop_threads();
@@ -77,6 +82,7 @@ class NodeRuntime final : private NodeEnvironment {
   std::shared_ptr<io::ListenerTable> listeners_ = std::make_shared<io::ListenerTable>();
   io::LoopOptions loop_options_;
   CertificateMonitor certificate_monitor_{config_};
+  RollMailbox roll_mailbox_;
   LoopThreads loops_;
   std::unique_ptr<Node> node_;
   std::unique_ptr<AdminServer> admin_server_;

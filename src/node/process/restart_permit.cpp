@@ -48,7 +48,7 @@ Result<std::optional<std::string>> RestartPermit::request_permit(const ChannelHe
   const Result<nlohmann::json> reply = runtime_.call_admin("permit.request", arguments);
   if (!reply) {
     if (!is_transient(reply.error())) return tl::make_unexpected(reply.error());
-    if (!is_voting(runtime_)) return std::nullopt;
+    if (!requires_control_group_ && !is_voting(runtime_)) return std::nullopt;
     return "the control group is unavailable: " + reply.error().message;
   }
   abort_count_ = abort_count_.value_or(reply->at("abort_count").get<std::uint64_t>());
@@ -58,7 +58,8 @@ Result<std::optional<std::string>> RestartPermit::request_permit(const ChannelHe
     poll_interval_ = std::chrono::milliseconds(reply->value("poll_interval_ms", 100));
     return reply->at("reason").get<std::string>();
   }
-  return make_error(ErrorCode::kFailedPrecondition, "`vrlog upgrade abort` ended the upgrade");
+  return make_error(ErrorCode::kFailedPrecondition, ErrorCause::kEndedProcess,
+                    "`vrlog upgrade abort` ended the upgrade");
 }
 
 void RestartPermit::withdraw_request() {

@@ -8,7 +8,9 @@ namespace vrlog::node {
 // This node's request to the control group for permission to restart.
 class RestartPermit {
  public:
-  explicit RestartPermit(NodeRuntime& runtime) : runtime_(runtime) {}
+  // See UpgradeRequester::requires_control_group.
+  RestartPermit(NodeRuntime& runtime, bool requires_control_group)
+      : runtime_(runtime), requires_control_group_(requires_control_group) {}
 
   // Returns the reason to wait and call again, or nothing if the node may restart on the build of
   // target. An error ends the upgrade.
@@ -22,6 +24,7 @@ class RestartPermit {
 
  private:
   NodeRuntime& runtime_;
+  bool requires_control_group_;
   bool was_requested_ = false;
   std::optional<std::uint64_t> abort_count_;
   Duration poll_interval_ = 100ms;

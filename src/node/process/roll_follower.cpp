@@ -19,7 +19,7 @@ class RollRequester final : public UpgradeRequester {
       : mailbox_(mailbox), order_(std::move(order)) {}
 
   int get_descriptor() const override { return -1; }
-  bool is_still_requested() override { return mailbox_.take_order() == order_; }
+  bool is_still_requested() override { return mailbox_.get_order() == order_; }
   bool requires_control_group() const override { return true; }
   void report_progress(const UpgradeProgress& /*progress*/) override {}
   void report_failure(const Error& error) override { failure_ = error; }
@@ -32,13 +32,7 @@ class RollRequester final : public UpgradeRequester {
   std::optional<Error> failure_;
 };
 
-nlohmann::json make_problem_report(const Error& error) {
-  return {{"problem", (is_refusal(error) ? "`vrlog upgrade start` needs a release that has the "
-                                           "active format; for an older one, run `vrlog upgrade "
-                                           "revert` and `vrlog node upgrade`. "
-                                         : "") +
-                          error.message}};
-}
+nlohmann::json make_problem_report(const Error& error) { return {{"problem", error.message}}; }
 
 }  // namespace
 
@@ -55,9 +49,10 @@ Result<bool> RollFollower::follow_order() {
           : find_release_binary(runtime.get_source(), runtime.get_config(), order->release);
   Result<bool> must_exit = false;
   if (!binary) {
-    send_report(*order, {{"problem", binary.error().message}});
+    send_report(*order, make_problem_report(binary.error()));
   } else if (find_own_binary() == *binary) {
-    send_report(*order, {{"build_id", runtime.get_config().options.build_id}, {"is_running", true}});
+    send_report(*order,
+                {{"build_id", runtime.get_config().options.build_id}, {"is_running", true}});
   } else {
     must_exit = run_step(*order, *binary);
   }
@@ -70,15 +65,15 @@ Result<bool> RollFollower::run_step(const RollOrder& order, const std::string& b
   const Result<> recorded =
       order.is_roll_back ? Result<>() : record_previous_binary(process_.runtime.get_config());
   if (!recorded) {
-    send_report(order, {{"problem", recorded.error().message}});
+    send_report(order, make_problem_report(recorded.error()));
     return false;
   }
   if (order.state == StepState::kUnchecked) {
     const Result<BuildInfo> build = check_upgrade(process_, binary);
     // A signal interrupts the preflight.
     if (process_.signals.is_stop_requested()) return false;
-    send_report(order,
-                build ? nlohmann::json{{"build_id", build->id}} : make_problem_report(build.error()));
+    send_report(order, build ? nlohmann::json{{"build_id", build->id}}
+                             : make_problem_report(build.error()));
     return false;
   }
   RollRequester requester(process_.runtime.get_roll_mailbox(), order);
@@ -91,7 +86,7 @@ Result<bool> RollFollower::run_step(const RollOrder& order, const std::string& b
 }
 
 void RollFollower::announce_stop() {
-  const std::optional<RollOrder> order = process_.runtime.get_roll_mailbox().take_order();
+  const std::optional<RollOrder> order = process_.runtime.get_roll_mailbox().get_order();
   if (order && order->state == StepState::kUpgraded) send_report(*order, {{"is_stopping", true}});
 }
 

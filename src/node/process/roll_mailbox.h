@@ -20,6 +20,11 @@ class RollMailbox {
     ::eventfd_write(descriptor_.get(), 1);
   }
 
+  std::optional<control::RollOrder> get_order() {
+    const std::scoped_lock lock(mutex_);
+    return order_;
+  }
+
   std::optional<control::RollOrder> take_order() {
     const std::scoped_lock lock(mutex_);
     eventfd_t count = 0;

@@ -8,6 +8,7 @@
 #include "node/config/stored_settings.h"
 #include "node/process/environment.h"
 #include "node/process/node_process.h"
+#include "node/process/roll_follower.h"
 #include "node/process/successor_process.h"
 #include "node/process/upgrade_socket.h"
 
@@ -39,10 +40,16 @@ Result<> boot_first_process(NodeProcess& process) {
   return {};
 }
 
+void exit_if_replaced(NodeRuntime& runtime, const Result<bool>& must_exit) {
+  if (!must_exit) runtime.stop_node(must_exit.error());
+  if (*must_exit) runtime.exit_after_takeover();
+}
+
 Result<> serve_until_stopped(NodeProcess& process) {
   const NodeOptions& options = process.runtime.get_config().options;
   log_info("event=process_serving node={} version={} build={}", options.node_id,
            options.build_version, options.build_id);
+  RollFollower roll(process);
   while (!process.signals.is_stop_requested()) {
     process.runtime.reload_certificates(process.signals.take_reload_request());
     release_idle_memory();
@@ -52,20 +59,22 @@ Result<> serve_until_stopped(NodeProcess& process) {
         process.upgrade_listener = *std::move(listener);
       }
     }
-    const int ready = wait_until_readable(
-        {process.signals.get_descriptor(), process.upgrade_listener.get()}, kMaintenanceInterval);
-    if (ready < 0 || ready != process.upgrade_listener.get()) continue;
-    if (Result<Channel> command = accept_upgrade_channel(process.upgrade_listener); !command) {
+    const int ready =
+        wait_until_readable({process.signals.get_descriptor(), process.upgrade_listener.get(),
+                             process.runtime.get_roll_mailbox().get_descriptor()},
+                            kMaintenanceInterval);
+    if (ready == process.signals.get_descriptor()) continue;
+    if (ready < 0 || ready != process.upgrade_listener.get()) {
+      exit_if_replaced(process.runtime, roll.follow_order());
+    } else if (Result<Channel> command = accept_upgrade_channel(process.upgrade_listener)) {
+      exit_if_replaced(process.runtime, serve_upgrade(process, *std::move(command)));
+    } else {
       log_warning("event=upgrade_refused reason={:?}", command.error().message);
-    } else if (const Result<bool> must_exit = serve_upgrade(process, *std::move(command));
-               !must_exit) {
-      process.runtime.stop_node(must_exit.error());
-    } else if (*must_exit) {
-      process.runtime.exit_after_takeover();
     }
   }
   log_info("event=process_draining");
   notify_systemd("STOPPING=1");
+  roll.announce_stop();
   process.runtime.prepare_to_exit();
   remove_own_pid_file(process.runtime.get_config().pid_file);
   log_info("event=process_stopped");

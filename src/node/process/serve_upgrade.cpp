@@ -16,26 +16,53 @@ constexpr Duration kTransferTimeout = 25s;
 constexpr Duration kFallbackTimeout = 120s;
 constexpr Duration kStopGracePeriod = 60s;
 
+class CommandRequester final : public UpgradeRequester {
+ public:
+  explicit CommandRequester(Channel& command) : command_(command) {}
+
+  int get_descriptor() const override { return command_.get_descriptor(); }
+  bool is_still_requested() override { return true; }
+  bool requires_control_group() const override { return false; }
+  void report_progress(const UpgradeProgress& progress) override {
+    static_cast<void>(command_.send_message(progress));
+  }
+  void report_failure(const Error& error) override { command_.send_failure(error); }
+
+ private:
+  Channel& command_;
+};
+
+Result<PreflightRequest> make_preflight_request(NodeProcess& process) {
+  if (process.can_end_container) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the node is process 1 of its container or a child of it, so the container "
+                      "would end with it; use `vrlog node drain` and replace the container. If "
+                      "process 1 is a supervisor, set pid_file");
+  }
+  return PreflightRequest{
+      .peer_addresses = TRY(process.runtime.list_preflight_peers()),
+      .socket_name = TRY(make_upgrade_socket_name(process.runtime.get_config().options))};
+}
+
+tl::unexpected<Error> make_cancellation(std::string_view reason) {
+  return make_error(ErrorCode::kFailedPrecondition, ErrorCause::kEndedProcess,
+                    "the upgrade is cancelled: {}", reason);
+}
+
 // One upgrade, as the predecessor performs it.
 class Upgrade {
  public:
-  Upgrade(NodeProcess& process, Channel& command)
-      : process_(process), runtime_(process.runtime), command_(command), permit_(process.runtime) {}
+  Upgrade(NodeProcess& process, UpgradeRequester& requester, UpgradeRequest request)
+      : process_(process),
+        runtime_(process.runtime),
+        requester_(requester),
+        permit_(process.runtime, requester.requires_control_group()),
+        request_(std::move(request)) {}
 
   // Runs the steps after whose failure this process continues to serve the node.
   Result<> prepare_takeover() {
-    TRY(command_.negotiate_version());
-    request_ = TRY(command_.receive_message<UpgradeRequest>());
     if (request_.binary.empty()) request_.binary = find_own_binary().value_or(kOwnBinary);
-    if (process_.can_end_container) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "the node is process 1 of its container or a child of it, so the container "
-                        "would end with it; use `vrlog node drain` and replace the container. If "
-                        "process 1 is a supervisor, set pid_file");
-    }
-    const NodeOptions& options = runtime_.get_config().options;
-    preflight_ = {.peer_addresses = TRY(runtime_.list_preflight_peers()),
-                  .socket_name = TRY(make_upgrade_socket_name(options))};
+    preflight_ = TRY(make_preflight_request(process_));
     report_progress("running the preflight of " + request_.binary);
     TRY(start_successor(request_.binary));
     TRY(wait_for_permit());
@@ -59,11 +86,11 @@ class Upgrade {
     const Result<> result =
         hand_over_node(was_caught_up_, std::chrono::milliseconds(request_.catch_up_timeout_ms));
     if (result) {
-      static_cast<void>(command_.send_message(UpgradeProgress{.serving_build = build}));
+      requester_.report_progress({.serving_build = build});
       return {};
     }
     if (TRY(stop_successor())) {
-      command_.send_failure(
+      requester_.report_failure(
           {ErrorCode::kFailedPrecondition, "the node was stopped during the upgrade"});
       return {};
     }
@@ -76,8 +103,8 @@ class Upgrade {
       return make_error(fallback.error().code, "{}; the previous binary failed too: {}", failure,
                         fallback.error().message);
     }
-    command_.send_failure({ErrorCode::kFailedPrecondition,
-                           failure + "; the node has returned to its previous binary"});
+    requester_.report_failure({ErrorCode::kFailedPrecondition,
+                               failure + "; the node has returned to its previous binary"});
     return {};
   }
 
@@ -85,7 +112,7 @@ class Upgrade {
   void report_progress(const std::string& text) {
     if (std::exchange(last_progress_, text) == text) return;
     log_info("event=upgrade_progress step={:?}", text);
-    static_cast<void>(command_.send_message(UpgradeProgress{.text = text}));
+    requester_.report_progress({.text = text});
   }
 
   Result<> start_successor(const std::string& binary,
@@ -99,14 +126,14 @@ class Upgrade {
   Result<> check_not_cancelled(Duration wait_time = {}) {
     const int successor = successor_ ? successor_->get_channel().get_descriptor() : -1;
     const int ready = wait_until_readable(
-        {command_.get_descriptor(), successor, process_.signals.get_descriptor()}, wait_time);
-    const auto cancel_because = [](const char* reason) {
-      return make_error(ErrorCode::kFailedPrecondition, "the upgrade is cancelled: {}", reason);
-    };
-    if (process_.signals.is_stop_requested()) return cancel_because("the node is stopping");
-    if (ready == command_.get_descriptor()) return cancel_because("the command has ended");
-    if (successor_ && ready == successor) return cancel_because("the new process has ended");
-    return {};
+        {requester_.get_descriptor(), successor, process_.signals.get_descriptor()}, wait_time);
+    if (process_.signals.is_stop_requested()) return make_cancellation("the node is stopping");
+    if (!requester_.is_still_requested()) return make_cancellation("the roll has withdrawn it");
+    if (ready < 0) return {};
+    if (ready == requester_.get_descriptor()) return make_cancellation("the command has ended");
+    if (ready != successor) return {};
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the upgrade is cancelled: the new process has ended");
   }
 
   Result<> wait_for_permit() {
@@ -191,7 +218,7 @@ class Upgrade {
 
   NodeProcess& process_;
   NodeRuntime& runtime_;
-  Channel& command_;
+  UpgradeRequester& requester_;
   RestartPermit permit_;
   UpgradeRequest request_;
   PreflightRequest preflight_;
@@ -204,19 +231,41 @@ class Upgrade {
 
 }  // namespace
 
-Result<bool> serve_upgrade(NodeProcess& process, Channel command) {
+Result<bool> perform_upgrade(NodeProcess& process, UpgradeRequester& requester,
+                             UpgradeRequest request) {
   // The loops serve the clients while the successor starts on the same cores.
   process.runtime.set_loop_class(io::ThreadClass::kUrgentLoop);
-  Upgrade upgrade(process, command);
+  Upgrade upgrade(process, requester, std::move(request));
   if (const Result<> result = upgrade.prepare_takeover(); !result) {
     log_warning("event=upgrade_not_started reason={:?}", result.error().message);
     process.runtime.set_loop_class(io::ThreadClass::kDefault);
     upgrade.cancel_takeover();
-    command.send_failure(result.error());
+    requester.report_failure(result.error());
     return false;
   }
-  TRY(upgrade.perform_takeover().or_else([&](const Error& error) { command.send_failure(error); }));
+  TRY(upgrade.perform_takeover().or_else(
+      [&](const Error& error) { requester.report_failure(error); }));
   return true;
+}
+
+Result<bool> serve_upgrade(NodeProcess& process, Channel command) {
+  Result<UpgradeRequest> request = command.negotiate_version().and_then(
+      [&](const ChannelHello& /*hello*/) { return command.receive_message<UpgradeRequest>(); });
+  if (!request) {
+    log_warning("event=upgrade_not_started reason={:?}", request.error().message);
+    command.send_failure(request.error());
+    return false;
+  }
+  CommandRequester requester(command);
+  return perform_upgrade(process, requester, *std::move(request));
+}
+
+Result<BuildInfo> check_upgrade(NodeProcess& process, const std::string& binary) {
+  const PreflightRequest request = TRY(make_preflight_request(process));
+  return TRY(SuccessorProcess::start_process(binary, process.runtime.get_source(), request,
+                                             &process.signals))
+      ->get_hello()
+      .build;
 }
 
 }  // namespace vrlog::node

@@ -71,6 +71,11 @@ Result<UpgradeOutcome> switch_stopped_node(const ConfigSource& source, const Nod
 
 }  // namespace
 
+UpgradeRequest make_upgrade_request(const std::string& binary, const UpgradeOptions& options) {
+  return {binary, to_milliseconds(options.permit_timeout),
+          to_milliseconds(options.catch_up_timeout)};
+}
+
 Result<UpgradeOutcome> upgrade_node(const ConfigSource& source, const UpgradeOptions& options,
                                     ProgressCallback on_progress) {
   const NodeConfig config = TRY(load_config(source));
@@ -84,8 +89,8 @@ Result<UpgradeOutcome> upgrade_node(const ConfigSource& source, const UpgradeOpt
   for (Duration waited{}; waited < kUnreachableTimeout; waited += kRetryInterval) {
     Result<Channel> channel = open_command_channel(config.options, deadline, on_progress);
     if (channel) {
-      const UpgradeRequest request{binary, to_milliseconds(deadline - get_current_time()),
-                                   to_milliseconds(options.catch_up_timeout)};
+      UpgradeRequest request = make_upgrade_request(binary, options);
+      request.permit_timeout_ms = to_milliseconds(deadline - get_current_time());
       return upgrade_running_node(*channel, request, on_progress);
     }
     // Another user's socket does not show that the node runs.

@@ -2,7 +2,7 @@
 
 #include "base/function.h"
 #include "node/config/config.h"
-#include "node/process/build_info.h"
+#include "node/process/messages.h"
 
 namespace vrlog::node {
 
@@ -14,6 +14,8 @@ struct UpgradeOptions {
   // How long the new process may take to boot and catch up before the node returns to the old one.
   Duration catch_up_timeout = 120s;
 };
+
+UpgradeRequest make_upgrade_request(const std::string& binary, const UpgradeOptions& options);
 
 struct UpgradeOutcome {
   BuildInfo build;

@@ -108,9 +108,10 @@ Result<> start_fleet_roll(ClusterView& view, const RollRequest& request) {
 Result<> abort_fleet_roll(ClusterView& view, bool should_roll_back) {
   RollState state = view.get_metadata().roll;
   if (should_roll_back && (!state.fleet_roll || state.fleet_roll->phase == RollPhase::kRefused)) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "there is no roll of `vrlog upgrade start` to undo; start one to the previous "
-                      "release, or run `vrlog node upgrade` with its binary");
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "there is no roll of `vrlog upgrade start` to undo; start one to the previous "
+        "release, or run `vrlog node upgrade` with its binary");
   }
   if (!state.fleet_roll || (!should_roll_back && !state.fleet_roll->is_active())) return {};
   FleetRoll roll = *state.fleet_roll;

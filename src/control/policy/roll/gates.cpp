@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "control/policy/health.h"
+
 namespace vrlog::control {
 namespace {
 
@@ -83,7 +85,8 @@ std::string compare_measure(const ServiceMeasure& measure, std::span<const Upgra
 }
 
 bool is_down_for(const ClusterView& view, NodeId node, Duration duration) {
-  return view.is_down(node) && view.now - view.get_observation(node).liveness_change_time > duration;
+  return view.is_down(node) &&
+         view.now - view.get_observation(node).liveness_change_time > duration;
 }
 
 bool has_stayed_down(const ClusterView& view, NodeId node) {
@@ -134,6 +137,30 @@ bool check_upgraded_node(ClusterView& view, const Participant& participant) {
   return true;
 }
 
+// A slow node hands over its primaries, and so loses the clients whose latency would show it.
+std::string find_slow_nodes(const ClusterView& view, std::span<const Participant> participants) {
+  std::vector<NodeId> slow_nodes;
+  std::size_t upgraded_count = 0;
+  std::size_t other_slow_count = 0;
+  for (const Participant& participant : participants) {
+    const bool is_slow =
+        list_node_problems(view, participant.node->id).contains(NodeProblem::kSlow);
+    if (participant.is_finished()) {
+      ++upgraded_count;
+      if (is_slow) slow_nodes.push_back(participant.node->id);
+    } else if (is_slow) {
+      ++other_slow_count;
+    }
+  }
+  if (2 * slow_nodes.size() <= upgraded_count ||
+      2 * other_slow_count > participants.size() - upgraded_count)
+    return {};
+  return fmt::format(
+      "the latency of upgraded {} is so much worse than that of the other nodes that it counts as "
+      "slow",
+      format_nodes(slow_nodes));
+}
+
 void compare_service(ClusterView& view, const FleetRoll& roll,
                      std::span<const Participant> participants) {
   RollProgress& progress = view.roll_progress;
@@ -151,7 +178,8 @@ void compare_service(ClusterView& view, const FleetRoll& roll,
       others.push_back(load->service);
     }
   }
-  const std::string regression = find_service_regression(upgraded, others);
+  std::string regression = find_service_regression(upgraded, others);
+  if (regression.empty()) regression = find_slow_nodes(view, participants);
   progress.regression_count = regression.empty() ? 0 : progress.regression_count + 1;
   if (progress.regression_count <
       std::clamp(std::chrono::milliseconds(roll.soak_ms) / (2 * kComparisonInterval),

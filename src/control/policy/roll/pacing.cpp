@@ -38,23 +38,25 @@ std::vector<const Participant*> list_candidates(const ClusterView& view, const F
   std::set<std::string_view> started_racks;
   std::vector<const Participant*> candidates;
   for (const Participant& participant : participants) {
-    if (participant.step.state >= StepState::kUpgrading) started_racks.insert(participant.node->rack);
+    if (participant.step.state >= StepState::kUpgrading)
+      started_racks.insert(participant.node->rack);
     if (can_start(view, participant)) candidates.push_back(&participant);
   }
-  std::ranges::stable_sort(candidates, {}, [&](const Participant* candidate) {
+  std::ranges::sort(candidates, {}, [&](const Participant* candidate) {
     const NodeInfo& node = *candidate->node;
     const bool is_idle_canary = roll.phase == RollPhase::kCanary &&
                                 view.get_observation(node.id).report.records_per_second == 0;
     return std::tuple(view.roll_progress.postponed_nodes.contains(node.id),
                       is_control_member(view, node.id), node.id == view.control_primary,
                       is_idle_canary, !started_racks.contains(node.rack),
-                      std::string_view(node.rack));
+                      std::string_view(node.rack), node.id);
   });
   return candidates;
 }
 
 // The count at most doubles with each round, which limits what a late defect reaches.
-std::size_t get_concurrency_limit(const FleetRoll& roll, std::span<const Participant> participants) {
+std::size_t get_concurrency_limit(const FleetRoll& roll,
+                                  std::span<const Participant> participants) {
   if (roll.is_roll_back()) return kMaxConcurrentCount;
   if (roll.phase == RollPhase::kCanary) return 1;
   return std::clamp<std::size_t>(std::ranges::count_if(participants, &Participant::is_finished), 1,
@@ -139,7 +141,8 @@ std::string start_due_nodes(ClusterView& view, FleetRoll& roll,
     if (participant.is_in_progress()) running.push_back(&participant);
   }
   if (!running.empty()) progress.busy_duration += interval;
-  if (running.empty() && std::ranges::none_of(participants, std::bind_front(can_start, std::cref(view))))
+  if (running.empty() &&
+      std::ranges::none_of(participants, std::bind_front(can_start, std::cref(view))))
     return describe_remaining_nodes(view, roll, participants);
   const std::size_t limit = get_concurrency_limit(roll, participants);
   std::vector<const Participant*> candidates;
@@ -165,18 +168,19 @@ std::string start_due_nodes(ClusterView& view, FleetRoll& roll,
 
 std::optional<Duration> estimate_remaining_time(const ClusterView& view, const FleetRoll& roll,
                                                 std::span<const Participant> participants) {
-  const RollProgress progress =
-      view.roll_progress.roll_id == roll.id
-          ? view.roll_progress
-          : RollProgress{.elapsed = milliseconds(roll.elapsed_ms)};
-  const std::int64_t running_count = std::ranges::count_if(participants, &Participant::is_in_progress);
+  const RollProgress progress = view.roll_progress.roll_id == roll.id
+                                    ? view.roll_progress
+                                    : RollProgress{.elapsed = milliseconds(roll.elapsed_ms)};
+  const std::int64_t running_count =
+      std::ranges::count_if(participants, &Participant::is_in_progress);
   const std::int64_t waiting_count =
       std::ranges::count_if(participants, [&](const Participant& participant) {
         return participant.step.state <= StepState::kChecked && participant.step.problem.empty() &&
                !view.is_down(participant.node->id);
       });
   if (running_count + waiting_count == 0) return std::nullopt;
-  const std::int64_t timed_count = static_cast<std::int64_t>(progress.started_count) - running_count;
+  const std::int64_t timed_count =
+      static_cast<std::int64_t>(progress.started_count) - running_count;
   const Duration node_duration =
       timed_count > 0 ? progress.busy_duration / timed_count : kAssumedUpgradeDuration;
   const Duration work = node_duration * (running_count + waiting_count);
