@@ -208,8 +208,26 @@ function describeFormatChange(upgrade) {
   return blockers.slice(0, MAX_BLOCKER_COUNT).map((blocker) => `Format ${version} cannot be finalized: ${blocker}`);
 }
 
+function formatRemainingTime(ms) {
+  if (ms === null) return "";
+  const minutes = Math.round(ms / 60000);
+  if (ms < 120000) return `, about ${Math.ceil(ms / 1000)} s left`;
+  return `, about ${minutes < 60 ? "" : `${Math.floor(minutes / 60)} h `}${minutes % 60} min left`;
+}
+
+// Returns no line for a roll that has completed or was aborted.
+function describeFleetRoll(roll) {
+  if (!roll || ["complete", "aborted"].includes(roll.state)) return [];
+  return [
+    `${roll.is_roll_back ? "Roll-back from" : "Roll to"} ${roll.release}: ${roll.state}, ` +
+      `${roll.finished_node_count} of ${roll.node_count} nodes${formatRemainingTime(roll.remaining_ms)}`,
+    ...(roll.waiting_for && roll.state !== "paused" ? [`Waiting for ${roll.waiting_for}`] : []),
+    ...listReasons(roll.problems).slice(0, MAX_BLOCKER_COUNT)];
+}
+
 function showRoll(cluster, upgrade) {
-  const lines = upgrade.blocked_builds.map((build) => `Blocked build: ${build.reason}`);
+  const lines = [...describeFleetRoll(upgrade.roll),
+    ...upgrade.blocked_builds.map((build) => `Blocked build: ${build.reason}`)];
   if (upgrade.is_paused) lines.push(`Paused: ${upgrade.pause_reason}`);
   if (upgrade.permit_holders.length > 0) lines.push(`Restarting: ${formatNodes(upgrade.permit_holders)}`);
   if (upgrade.waiting_nodes.length > 0) lines.push(`${upgrade.waiting_nodes.length} waiting, listed below`);
