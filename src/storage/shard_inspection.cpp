@@ -184,9 +184,30 @@ class ShardInspector {
     return {};
   }
 
-  WalPosition find_completed_position() const {
-    // Beyond an exact end, the witness knows only of writes without entries.
-    if (wal_end_ && wal_end_->is_exact) return wal_end_->position;
+  // Sets the options that depend on the end file.
+  Result<> read_end_file(WalScanOptions& options) {
+    const WalRecord& wal = options.record;
+    const auto has_flag = [&](Checksum flag) {
+      return std::ranges::count(wal.reported_damage, flag) > 0;
+    };
+    if (has_flag(kWalEndFileFlag)) {
+      const WalEndLayout layout{.salt = wal.salt, .has_copies = has_flag(kWalCopiesFlag)};
+      wal_end_ = TRY(read_wal_end(disk_, image_.path, layout, read_errors_));
+      min_head_ = wal_end_->position;
+      if (layout.has_copies) {
+        options.copies = TRY(WalCopies::read_copies(
+            disk_, image_.path, {.size = wal.size, .salt = wal.salt}, read_errors_));
+        min_head_ = std::max(min_head_, options.copies->get_reused_position());
+      }
+    }
+    options.is_completed_position_exact = wal_end_ && wal_end_->is_exact;
+    options.completed_position = find_completed_position(options);
+    return {};
+  }
+
+  WalPosition find_completed_position(const WalScanOptions& options) const {
+    // Without copies, the witness knows only of writes without entries beyond an exact end.
+    if (wal_end_ && wal_end_->is_exact && !options.copies) return wal_end_->position;
     const WalPosition witnessed =
         image_.table->get_witness().get_completed_wal_position(image_.directory_id);
     return std::max(wal_end_.value_or(WalEnd{}).position,
@@ -199,10 +220,7 @@ class ShardInspector {
       (void)disk_.open_file(get_wal_path(image_.path), {.is_writable = true, .is_direct = true});
     WalScanOptions options = make_scan_options();
     WalRecord& wal = options.record;
-    if (std::ranges::count(wal.reported_damage, kWalEndFileFlag) > 0)
-      wal_end_ = TRY(read_wal_end(disk_, image_.path, wal.salt, read_errors_));
-    options.completed_position = find_completed_position();
-    options.is_completed_position_exact = wal_end_ && wal_end_->is_exact;
+    TRY(read_end_file(options));
     for (const auto& [group, replica] : image_.replicas) {
       if (!replica.record) continue;
       wal.durable_position = std::max(wal.durable_position, replica.record->durable_wal_position);
@@ -218,6 +236,7 @@ class ShardInspector {
     TRY(detect_restore());
     const bool has_all_evidence = has_scanned_earlier_losses();
     apply_damage();
+    if (options.copies) image_.record.wal.reported_damage.push_back(kWalCopiesFlag);
     if (has_all_evidence) review_unknown_heads();
     return {};
   }
@@ -256,9 +275,8 @@ class ShardInspector {
   // Blocks that an earlier boot could not read may be intact.
   void review_unknown_heads() {
     const WalScan& scan = image_.scan;
-    const bool has_exact_end = wal_end_ && wal_end_->is_exact;
-    if (image_.is_restored || (scan.undecidable_writes && !has_exact_end) ||
-        wal_end_.value_or(WalEnd{}).position > scan.head) {
+    if (image_.is_restored || (scan.undecidable_writes && !scan.is_tail_unacknowledged) ||
+        min_head_ > scan.head) {
       return;
     }
     if (!scan.damaged_writes.empty()) {
@@ -278,12 +296,12 @@ class ShardInspector {
     std::vector<Checksum>& reported = image_.record.wal.reported_damage;
     const std::vector<Checksum> reported_before = std::exchange(reported, {});
     for (const DamagedWrite& write : image_.scan.damaged_writes) {
-      // The flag of the end file and the position of the losses follow.
-      if (reported.size() + 2 < kMaxReportedDamageCount) reported.push_back(write.fingerprint);
+      // The two flags of the end file and the position of the losses follow.
+      if (reported.size() + 3 < kMaxReportedDamageCount) reported.push_back(write.fingerprint);
       if (std::ranges::count(reported_before, write.fingerprint) == 0) apply_loss(write, true);
     }
     if (const std::optional<DamagedWrite>& writes = image_.scan.undecidable_writes) {
-      if (wal_end_ && wal_end_->is_exact) {
+      if (image_.scan.is_tail_unacknowledged) {
         hit_probe<"storage.wal_unacknowledged_tail">();
       } else {
         apply_loss(*writes, false);
@@ -292,11 +310,11 @@ class ShardInspector {
     }
     if (!wal_end_) return;
     reported.push_back(kWalEndFileFlag);
-    if (wal_end_->position > image_.scan.head && !image_.is_restored)
-      apply_loss({.range = {image_.scan.head, wal_end_->position}}, true);
+    if (min_head_ > image_.scan.head && !image_.is_restored)
+      apply_loss({.range = {image_.scan.head, min_head_}}, true);
   }
 
-  // If the end file has lost a block, that block may have covered range.
+  // If the end file has lost a block, that block may have covered range, or have been its copy.
   bool may_have_been_in_flight(WalRange range) const {
     return !wal_end_ && range.end - range.start <=
                             WalGeometry{.size = image_.record.wal.size}.get_max_write_size();
@@ -413,6 +431,8 @@ class ShardInspector {
   ReadErrors read_errors_;
   // Absent if the previous process maintained no end file.
   std::optional<WalEnd> wal_end_;
+  // The end file proves that each write that starts below this position has counted as durable.
+  WalPosition min_head_ = 0;
 };
 
 }  // namespace

@@ -46,6 +46,7 @@ struct ShardImage {
   std::vector<ScannedOverflowFile> overflow_files;
   std::shared_ptr<io::File> wal_file;
   std::shared_ptr<io::File> wal_end_file;
+  bool has_wal_copies = false;
   // The tail is unknown, so the ring is formatted again.
   bool needs_new_wal = false;
   // The files are a copy or an old state, or the shard's record is lost.

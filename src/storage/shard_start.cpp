@@ -1,6 +1,8 @@
 // The writing phase of a shard's boot.
 #include "base/log.h"
+#include "base/probe.h"
 #include "storage/shard_recovery.h"
+#include "storage/wal_copies.h"
 #include "storage/wal_end_file.h"
 
 namespace vrlog::storage {
@@ -42,6 +44,16 @@ Result<> write_replica_records(ShardImage& image) {
   return table.take_batch().write_copies();
 }
 
+// A write that only its copy completes may be torn in both, so nothing declares it before this.
+Result<> write_restored_blocks(const ShardImage& image) {
+  for (const auto& [position, block] : image.scan.restored_blocks) {
+    hit_probe<"storage.wal_block_restored">();
+    log_info("event=wal_block_restored path={:?} wal_position={}", image.path, position);
+    TRY(image.wal_file->write_at(position % image.record.wal.size, block.get_bytes()));
+  }
+  return {};
+}
+
 Result<> prepare_wal(io::EventLoop& loop, ShardImage& image) {
   io::Disk& disk = loop.get_disk();
   image.wal_file = TRY(disk.open_file(get_wal_path(image.path), kDirectWriteOptions));
@@ -57,6 +69,7 @@ Result<> prepare_wal(io::EventLoop& loop, ShardImage& image) {
     wal = {.size = size, .salt = static_cast<std::uint32_t>(loop.generate_random()), .tail = size};
     image.scan = {.head = size, .erasable_ranges = {{.start = size, .end = 2 * size}}};
   }
+  TRY(write_restored_blocks(image));
   wal.durable_position = image.scan.head;
   if (image.scan.erasable_ranges.empty()) return {};
   // With the head recorded, a torn erase cannot look like a damaged write.
@@ -67,18 +80,41 @@ Result<> prepare_wal(io::EventLoop& loop, ShardImage& image) {
   return {};
 }
 
+// The end blocks cover the head before the copies are erased.
+Result<> reset_wal_end_file(io::Disk& disk, ShardImage& image, bool has_copies) {
+  const WalRecord& wal = image.record.wal;
+  std::shared_ptr<io::File> file =
+      TRY(disk.open_file(get_wal_end_path(image.path), kDirectWriteOptions));
+  TRY(reset_wal_end(*file, image.scan.head, {.salt = wal.salt, .has_copies = has_copies}));
+  if (has_copies) TRY(erase_wal_copies(*file, {.size = wal.size, .salt = wal.salt}));
+  TRY(disk.sync_directory(image.path));
+  image.wal_end_file = std::move(file);
+  image.has_wal_copies = has_copies;
+  return {};
+}
+
+// A full disk must boot, also if an older release has written it.
 Result<> prepare_wal_end_file(io::Disk& disk, ShardImage& image) {
-  WalRecord& wal = image.record.wal;
-  std::erase(wal.reported_damage, kWalEndFileFlag);
-  auto file = reset_wal_end(disk, image.path, image.scan.head, wal.salt);
-  // A full disk must boot, also if an older release has written it.
-  if (!file && file.error().code == ErrorCode::kNoSpace) {
-    log_warning("event=wal_end_file_unavailable reason={:?} effect={:?}", file.error().message,
+  const auto lacks_space = [](const Result<>& result) {
+    return !result && result.error().code == ErrorCode::kNoSpace;
+  };
+  std::vector<Checksum>& flags = image.record.wal.reported_damage;
+  std::erase(flags, kWalEndFileFlag);
+  std::erase(flags, kWalCopiesFlag);
+  Result<> result = reset_wal_end_file(disk, image, true);
+  if (lacks_space(result)) {
+    log_warning("event=wal_copies_unavailable reason={:?} effect={:?}", result.error().message,
+                "each WAL write takes two flushes until the next boot");
+    result = reset_wal_end_file(disk, image, false);
+  }
+  if (lacks_space(result)) {
+    log_warning("event=wal_end_file_unavailable reason={:?} effect={:?}", result.error().message,
                 "the next boot takes damage in the last WAL writes for a torn write");
     return {};
   }
-  image.wal_end_file = TRY(std::move(file));
-  wal.reported_damage.push_back(kWalEndFileFlag);
+  TRY(result);
+  flags.push_back(kWalEndFileFlag);
+  if (image.has_wal_copies) flags.push_back(kWalCopiesFlag);
   return {};
 }
 

@@ -9,6 +9,8 @@ namespace vrlog::storage {
 struct StorageStatistics {
   std::uint64_t wal_write_count = 0;
   std::uint64_t wal_written_bytes = 0;
+  // The writes that had a copy, and so took one flush.
+  std::uint64_t wal_copied_write_count = 0;
   std::uint64_t wal_entry_count = 0;
   std::uint64_t wal_relocated_entry_count = 0;
   // How often a write had to wait for space in the ring.

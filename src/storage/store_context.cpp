@@ -11,6 +11,7 @@ OpenWal take_wal(ShardImage& image) {
   const WalRecord& record = image.record.wal;
   return {.file = std::move(image.wal_file),
           .end_file = std::move(image.wal_end_file),
+          .has_copies = image.has_wal_copies,
           .geometry = {.size = record.size, .salt = record.salt},
           .tail = record.tail,
           .head = image.scan.head,

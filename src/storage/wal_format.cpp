@@ -44,6 +44,13 @@ std::optional<SectorHeader> parse_sector(Bytes sector, std::uint32_t salt) {
   return header;
 }
 
+void seal_sector(MutableBytes sector, SectorHeader header, std::uint32_t salt) {
+  endian::store_little_u64(&sector[kWritePositionField], header.write_position);
+  endian::store_little_u16(&sector[kIndexField], header.index);
+  endian::store_little_u16(&sector[kCountField], header.count);
+  endian::store_little_u32(sector.data(), compute_sector_checksum(sector, salt));
+}
+
 void SectorEncoder::append_payload(Bytes bytes) {
   while (!bytes.empty()) {
     if (size_ % kSectorSize == 0) size_ += kSectorHeaderSize;
@@ -59,13 +66,9 @@ void SectorEncoder::finish_write(WalPosition position, bool has_entries, std::ui
   std::memset(output_.data() + size_, 0, output_.size() - size_);
   const auto count = static_cast<std::uint16_t>(output_.size() / kSectorSize);
   const bool is_marker = !has_entries && count == kSectorsPerBlock;
-  for (std::uint16_t index = 0; index < count; ++index) {
-    const MutableBytes sector = output_.subspan(index * kSectorSize, kSectorSize);
-    endian::store_little_u64(&sector[kWritePositionField], position);
-    endian::store_little_u16(&sector[kIndexField], index);
-    endian::store_little_u16(&sector[kCountField], is_marker ? 0 : count);
-    endian::store_little_u32(sector.data(), compute_sector_checksum(sector, salt));
-  }
+  SectorHeader header{.write_position = position, .count = is_marker ? std::uint16_t{0} : count};
+  for (; header.index < count; ++header.index)
+    seal_sector(output_.subspan(header.index * kSectorSize, kSectorSize), header, salt);
 }
 
 Result<> erase_wal_range(io::File& file, WalGeometry geometry, WalRange range) {

@@ -78,6 +78,10 @@ struct WalGeometry {
   }
   // New entries use at most this much. The rest is for rewriting entries that are still needed.
   std::uint64_t get_capacity() const { return size - (2 * get_window_size()); }
+  // See wal_copies.h. A write has a copy only if it ends within this distance of the durable ones.
+  std::uint64_t get_copy_area_size() const {
+    return std::min<std::uint64_t>(get_window_size(), 128 << 10);
+  }
 };
 
 bool is_valid_wal_size(std::uint64_t size);
@@ -95,6 +99,8 @@ struct SectorHeader {
 SectorHeader peek_sector(Bytes sector);
 // Returns nullopt for a damaged sector.
 std::optional<SectorHeader> parse_sector(Bytes sector, std::uint32_t salt);
+// Writes header, and the checksum that covers it and the payload.
+void seal_sector(MutableBytes sector, SectorHeader header, std::uint32_t salt);
 
 constexpr std::size_t get_write_size(std::size_t payload_size) {
   return (payload_size + kBlockPayloadSize - 1) / kBlockPayloadSize * io::kBlockSize;

@@ -58,6 +58,7 @@ class WalScanner {
     scan_.head = find_head();
     discard_undecidable_writes();
     std::erase_if(scan_.entries, [&](const auto& entry) { return entry.position >= scan_.head; });
+    std::erase_if(scan_.restored_blocks, [&](const auto& item) { return item.first >= scan_.head; });
     for (ScannedWrite& write : suspect_writes_) {
       write.range.end = std::min(write.range.end, scan_.head);
       if (write.range.start < scan_.head) report_damage(write);
@@ -97,8 +98,23 @@ class WalScanner {
                                    chunk_.get_bytes().first(size), errors_);
       }
       chunk_range_ = {.start = position, .end = position + size};
+      if (options_.copies) restore_chunk(*options_.copies);
     }
+    return get_chunk_block(position);
+  }
+
+  MutableBytes get_chunk_block(WalPosition position) const {
     return chunk_.get_bytes().subspan(position - chunk_range_.start, io::kBlockSize);
+  }
+
+  void restore_chunk(const WalCopies& copies) {
+    for (WalPosition position = chunk_range_.start; position < chunk_range_.end;
+         position += io::kBlockSize) {
+      const MutableBytes block = get_chunk_block(position);
+      if (!copies.restore_block(position, block)) continue;
+      const auto restored = scan_.restored_blocks.try_emplace(position, io::kBlockSize).first;
+      std::ranges::copy(block, restored->second.get_bytes().begin());
+    }
   }
 
   bool is_unreadable(WalPosition block) const {
@@ -301,17 +317,33 @@ class WalScanner {
     }
   }
 
+  std::vector<ScannedWrite>::iterator find_undecidable_write() {
+    return std::ranges::find_if(suspect_writes_, [&](const ScannedWrite& write) {
+      return write.range.end > declared_position_ &&
+             (!write.heads || !find_lost_heads(write).empty());
+    });
+  }
+
+  // Writes count as durable in order, so the first undecidable one decides for its successors.
+  bool is_tail_unacknowledged() {
+    if (!options_.is_completed_position_exact) return false;
+    const auto write = find_undecidable_write();
+    if (!options_.copies || write == suspect_writes_.end()) return true;
+    const WalPosition start = std::max(write->range.start, declared_position_);
+    // Only the first block of a gap is known to belong to its first write.
+    return options_.copies->has_old_sector(
+        {.start = start, .end = write->is_gap ? start + io::kBlockSize : write->range.end});
+  }
+
   // A write that lost an entry and that nothing declares durable may be torn or damaged. It is
   // discarded with its successors, so that no log continues past an entry that may exist nowhere.
   void discard_undecidable_writes() {
     declared_position_ =
         std::max(declared_position_, std::min(options_.completed_position, scan_.head));
-    if (!options_.is_completed_position_exact) declare_unreadable_writes();
+    scan_.is_tail_unacknowledged = is_tail_unacknowledged();
+    if (!scan_.is_tail_unacknowledged) declare_unreadable_writes();
     const WalPosition end = scan_.head;
-    const auto first = std::ranges::find_if(suspect_writes_, [&](const ScannedWrite& write) {
-      return write.range.end > declared_position_ &&
-             (!write.heads || !find_lost_heads(write).empty());
-    });
+    const auto first = find_undecidable_write();
     if (first == suspect_writes_.end()) return;
     scan_.head = std::min(end, std::max(first->range.start, declared_position_));
     if (scan_.head == end) return;

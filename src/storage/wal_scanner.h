@@ -1,9 +1,11 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "base/function.h"
 #include "storage/read_errors.h"
+#include "storage/wal_copies.h"
 #include "storage/wal_format.h"
 
 namespace vrlog::storage {
@@ -31,6 +33,10 @@ struct WalScan {
   std::vector<DamagedWrite> damaged_writes;
   // The last writes, from head, if they may be either torn or damaged.
   std::optional<DamagedWrite> undecidable_writes;
+  // The end file proves that none of undecidable_writes has counted as durable.
+  bool is_tail_unacknowledged = false;
+  // By position, the blocks below head that the ring lacks and that their copies have restored.
+  std::map<WalPosition, AlignedBuffer> restored_blocks;
   // Everything beyond head that is not from an earlier lap, and wholly damaged blocks before it.
   // An unreadable block before head stays, because a later boot may be able to read it.
   std::vector<WalRange> erasable_ranges;
@@ -54,8 +60,10 @@ struct WalScanOptions {
   Function<bool(const ScannedEntry&) const> is_needed;
   // No write below this position is torn.
   WalPosition completed_position = 0;
-  // No entry from completed_position on has counted as durable.
+  // From completed_position on, only writes with a copy have counted as durable.
   bool is_completed_position_exact = false;
+  // Absent if no write has a copy.
+  std::optional<WalCopies> copies;
 };
 
 // Reads the ring from its tail and classifies what it finds. It changes no byte. A missing or short

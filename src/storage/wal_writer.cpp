@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "base/probe.h"
+#include "storage/wal_copies.h"
 #include "storage/wal_end_file.h"
 
 namespace vrlog::storage {
@@ -14,7 +15,7 @@ constexpr std::size_t kMinWriteSizeLimit = 1 << 20;
 constexpr std::size_t kMaxWriteSizeLimit = 4 << 20;
 // A device's queue needs a descriptor for each physically contiguous part of a write, and that of a
 // virtual disk can have only 256. See journal/design/batched-appends.md.
-constexpr std::size_t kMinHugePageWriteSize = 64 << 10;
+constexpr std::size_t kMaxPlainBufferSize = 64 << 10;
 // Padding is a small part of a write of this size.
 constexpr std::size_t kMaxDelayedSize = 4 * io::kBlockSize;
 
@@ -217,7 +218,8 @@ void WalWriter::start_write(Queue& queue, std::size_t count) {
     }
   }
   const std::size_t size = get_write_size(summary_frame_.size() + entry_size);
-  const AlignedBuffer buffer = take_buffer(size);
+  const bool has_copy = can_copy_write(size);
+  const AlignedBuffer buffer = take_buffer(has_copy ? 2 * size : size);
   SectorEncoder encoder(buffer.get_bytes().first(size));
   encoder.append_payload(summary_frame_);
   for (std::size_t index = 0; index < count; ++index, queue.pop_front()) {
@@ -240,18 +242,32 @@ void WalWriter::start_write(Queue& queue, std::size_t count) {
       {.end = wal_.head,
        .last_sequence = entries_.empty() ? last_sequence_ : entries_.front().sequence - 1,
        .has_entries = count > 0,
+       .has_copy = has_copy,
        .start_time = last_write_time_,
        .buffer = buffer});
-  submit_write(position, buffer.share_prefix(size));
+  const Buffer bytes = buffer.share_prefix(size);
+  submit_parts(wal_.file, 0, wal_.geometry.size, bytes);
+  if (!has_copy) return;
+  ++statistics_.wal_copied_write_count;
+  encode_wal_copy(bytes, wal_.geometry.salt, buffer.get_bytes().subspan(size, size));
+  submit_parts(wal_.end_file, kWalCopyAreaPosition, wal_.geometry.get_copy_area_size(),
+               buffer.share_prefix(2 * size).slice(size, size));
 }
 
-void WalWriter::submit_write(WalPosition position, const Buffer& bytes) {
+// A copy never replaces that of a write that is not durable yet.
+bool WalWriter::can_copy_write(std::size_t size) const {
+  return wal_.has_copies && size <= options_.max_copied_write_size &&
+         wal_.head + size - durable_position_ <= wal_.geometry.get_copy_area_size();
+}
+
+void WalWriter::submit_parts(const std::shared_ptr<io::File>& file, std::uint64_t ring_start,
+                             std::uint64_t ring_size, const Buffer& bytes) {
   for (std::size_t start = 0; start < bytes.size();) {
-    const std::uint64_t file_position = (position + start) % wal_.geometry.size;
+    const std::uint64_t ring_position = (wal_.head - bytes.size() + start) % ring_size;
     const std::size_t length =
-        std::min<std::uint64_t>(bytes.size() - start, wal_.geometry.size - file_position);
+        std::min<std::uint64_t>(bytes.size() - start, ring_size - ring_position);
     ++writes_.back().pending_part_count;
-    write_bytes(wal_.file, file_position, bytes.slice(start, length), wal_.head,
+    write_bytes(file, ring_start + ring_position, bytes.slice(start, length), wal_.head,
                 &WalWriter::handle_part_written);
     start += length;
   }
@@ -278,7 +294,7 @@ AlignedBuffer WalWriter::take_buffer(std::size_t size) {
     return buffer.get_bytes().size() >= size && !buffer.is_shared();
   });
   if (spare == spare_buffers_.end()) {
-    return size < kMinHugePageWriteSize ? AlignedBuffer(std::bit_ceil(size))
+    return size <= kMaxPlainBufferSize ? AlignedBuffer(std::bit_ceil(size))
                                         : AlignedBuffer::create_in_huge_pages(size);
   }
   AlignedBuffer buffer = std::move(*spare);
@@ -303,27 +319,33 @@ void WalWriter::handle_part_written(WalPosition end) {
 }
 
 void WalWriter::record_completed_writes() {
+  advance_durable_position();
   if (is_writing_end_ || completed_position_ == durable_position_) return;
-  const bool has_entries = std::ranges::any_of(writes_, [this](const StartedWrite& write) {
-    return write.has_entries && write.end <= completed_position_;
-  });
-  if (!has_entries || !wal_.end_file) return mark_durable(completed_position_);
   is_writing_end_ = true;
-  write_bytes(wal_.end_file, end_write_count_++ % kWalEndBlockCount * io::kBlockSize,
-              encode_wal_end_block(completed_position_, wal_.geometry.salt), completed_position_,
+  const std::size_t block_index = end_write_count_++ % kWalEndBlockCount;
+  const WalEndLayout layout{.salt = wal_.geometry.salt, .has_copies = wal_.has_copies};
+  write_bytes(wal_.end_file, block_index * io::kBlockSize,
+              encode_wal_end_block(completed_position_, layout, block_index), completed_position_,
               &WalWriter::handle_end_written);
 }
 
 void WalWriter::handle_end_written(WalPosition end) {
   is_writing_end_ = false;
-  mark_durable(end);
+  recorded_position_ = end;
   record_completed_writes();
 }
 
-void WalWriter::mark_durable(WalPosition end) {
-  durable_position_ = end;
-  for (; !writes_.empty() && writes_.front().end <= end; writes_.pop_front())
+bool WalWriter::is_durable(const StartedWrite& write) const {
+  return write.end <= (write.has_copy || !wal_.end_file ? completed_position_ : recorded_position_);
+}
+
+void WalWriter::advance_durable_position() {
+  const WalPosition previous_position = durable_position_;
+  for (; !writes_.empty() && is_durable(writes_.front()); writes_.pop_front()) {
+    durable_position_ = writes_.front().end;
     durable_sequence_ = writes_.front().last_sequence;
+  }
+  if (durable_position_ == previous_position) return;
   if (queued_size_ > 0 || is_marker_due_ || is_marker_expedited_) schedule_flush();
   start_marker_timer();
   callbacks_.on_progress();

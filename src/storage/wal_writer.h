@@ -20,6 +20,8 @@ struct OpenWal {
   std::shared_ptr<io::File> file;
   // See wal_end_file.h. Null if boot found no space for it.
   std::shared_ptr<io::File> end_file;
+  // The end file has a copy area.
+  bool has_copies = false;
   WalGeometry geometry;
   WalPosition tail = 0;
   WalPosition head = 0;
@@ -29,8 +31,8 @@ struct OpenWal {
 };
 
 // Group commit into the ring: the entries of one event-loop iteration share a write. A write counts
-// as durable only once all earlier ones have completed, and the end file covers its entries. The
-// owner moves the tail.
+// as durable only once all earlier ones have completed, and the end file has its copy or covers it.
+// The owner moves the tail.
 class WalWriter {
  public:
   struct Callbacks {
@@ -90,9 +92,10 @@ class WalWriter {
   struct StartedWrite {
     WalPosition end = 0;
     WalSequence last_sequence = 0;
-    // 2 while a write that wraps around the end of the file has both parts in flight.
+    // The write and its copy each have two parts if they wrap around their ring.
     int pending_part_count = 0;
     bool has_entries = false;
+    bool has_copy = false;
     MonotonicTime start_time;
     AlignedBuffer buffer;
   };
@@ -108,7 +111,10 @@ class WalWriter {
   void write_marker();
   void collect_heads(const Queue& queue, std::size_t count);
   void start_write(Queue& queue, std::size_t count);
-  void submit_write(WalPosition position, const Buffer& bytes);
+  bool can_copy_write(std::size_t size) const;
+  // Writes bytes as parts of the last write, to the ring of ring_size at ring_start in file.
+  void submit_parts(const std::shared_ptr<io::File>& file, std::uint64_t ring_start,
+                    std::uint64_t ring_size, const Buffer& bytes);
   AlignedBuffer take_buffer(std::size_t size);
   // Repeats the write after kNoSpace, and then passes end to handle_done.
   void write_bytes(const std::shared_ptr<io::File>& file, std::uint64_t file_position,
@@ -117,7 +123,8 @@ class WalWriter {
   void handle_part_written(WalPosition end);
   void record_completed_writes();
   void handle_end_written(WalPosition end);
-  void mark_durable(WalPosition end);
+  bool is_durable(const StartedWrite& write) const;
+  void advance_durable_position();
   void start_marker_timer();
   void handle_marker_timeout();
 
@@ -144,6 +151,8 @@ class WalWriter {
   WalPosition durable_position_;
   // Every write below this position has completed. It is at least durable_position_.
   WalPosition completed_position_ = durable_position_;
+  // The position in the last end block that was written.
+  WalPosition recorded_position_ = durable_position_;
   std::uint64_t end_write_count_ = 0;
   bool is_writing_end_ = false;
 
