@@ -125,6 +125,21 @@ FRESHNESS_BUGS = {
     "BUG_SHORTER_START_VIEW_PROVES_FORK": THREE + " FORKS FAULTY=2",
 }
 
+WAL_CONFIGURATIONS = {
+    "wal_power_loss": "",
+    "wal_damage": "DAMAGE",
+    "wal_lost_write": "LOST_WRITE",
+}
+
+WAL_BUGS = {
+    "BUG_DURABLE_BEFORE_COPY": "DAMAGE",
+    "BUG_DURABLE_BEFORE_END_BLOCK": "DAMAGE",
+    "BUG_DURABLE_OUT_OF_ORDER": "DAMAGE",
+    "BUG_BOOT_IGNORES_DAMAGED_COPY": "DAMAGE",
+    "BUG_BOOT_IGNORES_OLD_COPY": "",
+    "BUG_COPY_HAS_NO_PARITY": "",
+}
+
 
 @dataclass(frozen=True)
 class Check:
@@ -185,6 +200,7 @@ def main() -> int:
     arguments = parser.parse_args()
     checks = list_checks("vsr.pml", CONFIGURATIONS, SEEDED_BUGS)
     checks += list_checks("freshness.pml", FRESHNESS_CONFIGURATIONS, FRESHNESS_BUGS)
+    checks += list_checks("wal_copies.pml", WAL_CONFIGURATIONS, WAL_BUGS)
     if arguments.large:
         checks += list_checks("vsr.pml", LARGE_CONFIGURATIONS, {})
         checks += list_checks("freshness.pml", LARGE_FRESHNESS_CONFIGURATIONS, {})

@@ -112,10 +112,13 @@ void Inode::decide_file_changes(PowerLossMode mode, Random& random) {
       persist_change(change);
       const std::array garbled{static_cast<std::uint8_t>(~*change.bytes.data())};
       durable_content_.write_at(change.position, garbled);
-    } else if (mode == PowerLossMode::kGarbleFirstSector) {
+    } else if (mode == PowerLossMode::kGarbleFirstSector ||
+               mode == PowerLossMode::kGarbleAnySector) {
       persist_change(change);
-      if (!change.is_durable && !change.bytes.empty())
-        garble_sector(change.position / kSectorSize, random);
+      if (change.is_durable || change.bytes.empty()) continue;
+      const std::uint64_t start =
+          mode == PowerLossMode::kGarbleAnySector ? random.generate_below(change.bytes.size()) : 0;
+      garble_sector((change.position + start) / kSectorSize, random);
     } else if (change.is_durable || should_keep_change(mode, random)) {
       persist_change(change);
     } else if (mode != PowerLossMode::kDropAll && !change.bytes.empty() &&

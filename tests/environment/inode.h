@@ -28,6 +28,8 @@ enum class PowerLossMode : std::uint8_t {
   kTearSectors,
   // Each unsynced write persists, but its whole first sector becomes random.
   kGarbleFirstSector,
+  // The same for one of its sectors, which is chosen for each write.
+  kGarbleAnySector,
   kDropAll,
   kKeepAll,
 };

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "plan.h"
 #include "storage/segment/block_file.h"
+#include "storage/wal_end_file.h"
 
 namespace vrlog::simulation {
 namespace {
@@ -32,7 +33,8 @@ std::string UnreliableDisk::choose_file() {
   const environment::FileSystem& files = node_.get_machine().get_file_system();
   const auto pattern = choose_value<std::string_view>(
       random_,
-      {"/wal", "/wal", "/wal", "/segments/", "/segments/", "/checkpoint", "/records", "/"});
+      {"/wal", "/wal", "/wal", "/end-position", "/segments/", "/segments/", "/checkpoint",
+       "/records", "/"});
   std::vector<std::string> paths = files.list_files();
   std::erase_if(paths, [&](const std::string& path) {
     return path.find(pattern) == std::string::npos || files.get_file_size(path) == 0;
@@ -116,8 +118,13 @@ void UnreliableDisk::zero_last_wal_writes() {
   stop_node();
   environment::FileSystem& files = begin_damage("last_wal_writes", "");
   const std::vector<std::uint8_t> zeros(io::kBlockSize);
+  const bool should_zero_copies = random_.generate_bool();
   for (const std::string& path : files.list_files()) {
     const std::uint64_t size = files.get_file_size(path);
+    if (should_zero_copies && path.ends_with("/end-position")) {
+      for (std::uint64_t start = storage::kWalCopyAreaPosition; start < size; start += zeros.size())
+        files.overwrite_bytes(path, start, zeros);
+    }
     if (!path.ends_with("/wal") || size < storage::kMinWalSize) continue;
     const std::uint64_t end =
         node_.get_disk_observer().get_last_wal_position(path) + size + (2 * io::kBlockSize);

@@ -149,7 +149,8 @@ void FaultInjector::add_process_faults() {
     for (SimulatedNode& node : cluster_.get_nodes()) crash_node(node, is_power_loss);
   });
   add_fault("torn_sectors_on_all", 2, [this](SimulatedNode&) {
-    cut_power_of_all(environment::PowerLossMode::kGarbleFirstSector);
+    cut_power_of_all(choose_value(random_, {environment::PowerLossMode::kGarbleFirstSector,
+                                            environment::PowerLossMode::kGarbleAnySector}));
   });
   add_fault("power_loss_of_all_during_writes", 2, [this](SimulatedNode&) {
     const Duration delay = 1ms + (3 * plan_.network.latency.max);

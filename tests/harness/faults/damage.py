@@ -8,6 +8,7 @@ from pathlib import Path
 
 SECTOR_SIZE = 512
 BLOCK_SIZE = 4096
+WAL_COPY_AREA_POSITION = 2 * BLOCK_SIZE
 
 
 def overwrite_bytes(path: Path, position: int, content: bytes) -> None:
@@ -17,6 +18,13 @@ def overwrite_bytes(path: Path, position: int, content: bytes) -> None:
         file.write(content)
         file.flush()
         os.fsync(file.fileno())
+
+
+def zero_wal_copies(wal_path: Path) -> None:
+    """Zeroes the copies of the last writes, so that boot cannot restore damage in wal_path."""
+    path = wal_path.with_name("end-position")
+    overwrite_bytes(path, WAL_COPY_AREA_POSITION,
+                    bytes(path.stat().st_size - WAL_COPY_AREA_POSITION))
 
 
 def flip_bits(path: Path, generator: random.Random) -> None:

@@ -36,6 +36,13 @@ def find_wal_block(cluster, node_id):
     return path, path.read_bytes().index(MARKER.encode()) // damage.BLOCK_SIZE * damage.BLOCK_SIZE
 
 
+def destroy_entry(cluster, node_id):
+    """Zeroes the write that holds VALUE, the next block, and their copies."""
+    path, position = find_wal_block(cluster, node_id)
+    damage.overwrite_bytes(path, position, bytes(2 * damage.BLOCK_SIZE))
+    damage.zero_wal_copies(path)
+
+
 def find_wal_head(path, start):
     """Returns the position of the first block after start that is from an earlier lap."""
     content = path.read_bytes()

@@ -14,6 +14,7 @@ pytestmark = pytest.mark.bug(464)
 def damage_text(cluster, node_id, text):
     """The summary of the write stays readable, so boot knows which entry is lost."""
     path = cluster.get_data_directory(node_id) / "shard-0/wal"
+    damage.zero_wal_copies(path)
     content = path.read_bytes()
     position = content.index(text.encode())
     while position >= 0:
@@ -33,7 +34,7 @@ def test_later_view_names_entry_of_lost_writes(start_fault_cluster):
         pass
     assert cluster.consume_lines("events") == ["first", wal_records.VALUE]
     cluster.run_dev("kill", 1)
-    damage.overwrite_bytes(*wal_records.find_wal_block(cluster, 1), bytes(2 * damage.BLOCK_SIZE))
+    wal_records.destroy_entry(cluster, 1)
     assert "its WAL has lost writes" in cluster.run_dev("start", 1, expected_status=1).stderr
     assert confirm_loss(cluster, 1)["end_offset"] == 1
     wait_until(lambda: append_record(cluster, 1) == 0, "an append")
@@ -80,7 +81,7 @@ def test_records_after_the_lost_entry_are_kept_for_salvage(start_fault_cluster):
     wal_records.append_on_majority(cluster)
     cluster.produce_lines("events", ["last"])
     cluster.run_dev("kill", 1)
-    damage.overwrite_bytes(*wal_records.find_wal_block(cluster, 1), bytes(2 * damage.BLOCK_SIZE))
+    wal_records.destroy_entry(cluster, 1)
     cluster.run_dev("start", 1, expected_status=1)
     assert "of events has readable records" in cluster.run_admin("node", "confirm-restore").stdout
     assert append_record(cluster, 1) != 0

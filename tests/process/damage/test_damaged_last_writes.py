@@ -10,16 +10,36 @@ from harness.scenarios import wal_records
 pytestmark = pytest.mark.bug(111)
 
 
+def zero_last_writes(cluster):
+    """Reboots a majority after it has acknowledged a record. Returns the WAL path of each node."""
+    node_ids = wal_records.append_on_majority(cluster)
+    cluster.run_dev("kill", *cluster.node_ids)
+    clear_machine_memory(cluster, cluster.node_ids)
+    paths = {}
+    for node_id in node_ids:
+        path, start = wal_records.find_wal_block(cluster, node_id)
+        paths[node_id] = path
+        damage.overwrite_bytes(path, start, bytes(wal_records.find_wal_head(path, start) - start))
+    return paths
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+def test_copies_restore_the_writes(start_fault_cluster, replica_count):
+    cluster = start_fault_cluster(partition_count=1, replica_count=replica_count,
+                                  **wal_records.SETTINGS)
+    zero_last_writes(cluster)
+    cluster.start_nodes(cluster.node_ids)
+    assert cluster.consume_lines("events") == ["first", wal_records.VALUE]
+
+
 @pytest.mark.parametrize("replica_count", [1, 3])
 def test_group_reuses_no_offset(start_fault_cluster, replica_count):
     cluster = start_fault_cluster(partition_count=1, replica_count=replica_count,
                                   **wal_records.SETTINGS)
-    node_ids = wal_records.append_on_majority(cluster)
-    cluster.run_dev("kill", *cluster.node_ids)
-    clear_machine_memory(cluster, cluster.node_ids)
-    for node_id in node_ids:
-        path, start = wal_records.find_wal_block(cluster, node_id)
-        damage.overwrite_bytes(path, start, bytes(wal_records.find_wal_head(path, start) - start))
+    paths = zero_last_writes(cluster)
+    for path in paths.values():
+        damage.zero_wal_copies(path)
+    node_ids = list(paths)
     cluster.start_nodes(cluster.node_ids)
     for _ in range(2):
         assert append_record(cluster, node_ids[0]) != 0

@@ -26,6 +26,8 @@ def test_bad_block_is_not_overwritten(read_faults, start_fault_cluster):
     node_ids = wal_records.append_on_majority(cluster)
     cluster.run_dev("kill", *node_ids)
     blocks = [wal_records.find_wal_block(cluster, node_id) for node_id in node_ids]
+    for path, _ in blocks:
+        damage.zero_wal_copies(path)
     with read_faults.fail_reads({str(path): range(position, position + damage.BLOCK_SIZE)
                                  for path, position in blocks}):
         cluster.start_nodes(cluster.node_ids)

@@ -10,18 +10,13 @@ from harness.scenarios import wal_records
 pytestmark = pytest.mark.bug(123)
 
 
-def damage_acknowledged_entry(cluster, node_id):
-    damage.overwrite_bytes(*wal_records.find_wal_block(cluster, node_id),
-                           bytes(2 * damage.BLOCK_SIZE))
-
-
 def boot_with_lost_writes(cluster):
     """Returns the nodes that have lost the write of an acknowledged record, and the next."""
     node_ids = wal_records.append_on_majority(cluster)
     cluster.run_dev("kill", *cluster.node_ids)
     clear_machine_memory(cluster, cluster.node_ids)
     for node_id in node_ids:
-        damage_acknowledged_entry(cluster, node_id)
+        wal_records.destroy_entry(cluster, node_id)
     cluster.start_nodes(cluster.node_ids)
     # The second boot finds the damage only in the durable records.
     with node_faults.kill_nodes(cluster, node_ids):
@@ -49,7 +44,7 @@ def damage_wal_end(cluster, node_id):
         damage.overwrite_bytes(end_path, 0, zeros)
 
 
-@pytest.mark.parametrize("damage_wal", [damage_acknowledged_entry, damage_wal_end])
+@pytest.mark.parametrize("damage_wal", [wal_records.destroy_entry, damage_wal_end])
 def test_dev_command_accepts_no_loss_by_itself(start_fault_cluster, damage_wal):
     cluster = start_fault_cluster(1, 1, 1, **wal_records.SETTINGS)
     wal_records.append_on_majority(cluster)

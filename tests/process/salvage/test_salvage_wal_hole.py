@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness.faults.damage import overwrite_bytes
+from harness.faults.damage import overwrite_bytes, zero_wal_copies
 from harness.faults.node_faults import kill_nodes
 from harness.scenarios.salvaging import lose_majority, run_salvage
 
@@ -21,6 +21,7 @@ def test_damaged_entry_omits_only_its_records(start_fault_cluster):
     with kill_nodes(cluster, [1]):
         path = cluster.get_data_directory(1) / "shard-0/wal"
         overwrite_bytes(path, path.read_bytes().index(b"value-5"), b"?")
+        zero_wal_copies(path)
         # Salvage would otherwise find the record in a segment that was written meanwhile.
         for segment_path in path.parent.glob("16-0/segments/*"):
             segment_path.unlink()

@@ -273,7 +273,8 @@ TEST_F(ShardStoreTest, FailedWriteIsFatalAndNeverRetried) {
   host->append_entry(make_group(0), 100);
   world.run_for(1s);
   EXPECT_EQ(expected[make_group(0)].durable_op, Op{});
-  EXPECT_EQ(machine.get_mutation_count() - mutation_count, 1);
+  // The first write and its copy.
+  EXPECT_EQ(machine.get_mutation_count() - mutation_count, 2);
 }
 
 TEST_F(ShardStoreTest, FullDiskStillBootsChangesViewsAndWritesCheckpoints) {

@@ -10,9 +10,13 @@ using format::LogDamage;
 using testing::ElementsAre;
 using testing::IsEmpty;
 
+// No write has a copy, as if each were large or old. WalCopyTest covers the others.
 class WalDamageTest : public testing::Test, public TestNode {
  protected:
-  WalDamageTest() { create_groups(3); }
+  WalDamageTest() {
+    options.storage.max_copied_write_size = 0;
+    create_groups(3);
+  }
 
   // Leaves the shard record as a release without the end file does.
   void clear_end_file_flag() {
