@@ -71,6 +71,8 @@ WitnessVerdict ShardWitness::compare_positions(const ShardPositions& files,
     return {kUnknown, "this machine has no witness of the directory, as after a reboot"};
   if (std::string reason = find_missing_write(files); !reason.empty())
     return {kRolledBack, std::move(reason)};
+  if (has_missed_boot(files.directory_id))
+    return {kUnknown, "the node has booted without the directory"};
   // Such a process may have written more than the files show.
   if (files.record_sequence > load_word(kStartedSequenceWord) ||
       files.wal_head > load_word(kStartedWalHeadWord)) {
@@ -109,6 +111,13 @@ std::string ShardWitness::find_missing_write(const ShardPositions& files) const 
     }
   }
   return {};
+}
+
+// A formatted record table has a sequence above 0, so every release then finds no proof.
+void ShardWitness::record_missed_boot() { store_word(kStartedSequenceWord, 0); }
+
+bool ShardWitness::has_missed_boot(std::uint64_t directory_id) const {
+  return has_positions(directory_id) && load_word(kStartedSequenceWord) == 0;
 }
 
 void ShardWitness::clear_proofs() {
