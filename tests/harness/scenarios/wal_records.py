@@ -13,7 +13,7 @@ MARKER = "acknowledged"
 VALUE = MARKER * 2
 
 
-def append_on_majority(cluster):
+def append_on_majority(cluster, later_write_count=5):
     """Appends VALUE to "events" while any other member is down. Returns the nodes that have it.
 
     Writes of another topic follow it, so no boot can take its write for a torn one.
@@ -25,7 +25,7 @@ def append_on_majority(cluster):
     if len(member_ids) > 1:
         cluster.run_dev("kill", member_ids.pop())
     cluster.produce_lines("events", [VALUE])
-    for _ in range(5):
+    for _ in range(later_write_count):
         cluster.produce_lines("other", ["a later write"])
     return member_ids
 

@@ -5,14 +5,16 @@ import pytest
 from harness.faults import damage
 from harness.faults.produce_connection import append_record
 from harness.reboot import clear_machine_memory
+from harness.releases.release_binaries import PREVIOUS_FORMAT, PREVIOUS_RELEASE
 from harness.scenarios import wal_records
+from harness.scenarios.formats import revert_to_format
 
 pytestmark = pytest.mark.bug(111)
 
 
-def zero_last_writes(cluster):
+def zero_last_writes(cluster, later_write_count=5):
     """Reboots a majority after it has acknowledged a record. Returns the WAL path of each node."""
-    node_ids = wal_records.append_on_majority(cluster)
+    node_ids = wal_records.append_on_majority(cluster, later_write_count)
     cluster.run_dev("kill", *cluster.node_ids)
     clear_machine_memory(cluster, cluster.node_ids)
     paths = {}
@@ -27,9 +29,19 @@ def zero_last_writes(cluster):
 def test_copies_restore_the_writes(start_fault_cluster, replica_count):
     cluster = start_fault_cluster(partition_count=1, replica_count=replica_count,
                                   **wal_records.SETTINGS)
-    zero_last_writes(cluster)
+    zero_last_writes(cluster, later_write_count=0)
     cluster.start_nodes(cluster.node_ids)
     assert cluster.consume_lines("events") == ["first", wal_records.VALUE]
+
+
+def test_previous_release_takes_no_copied_write_for_a_torn_one(start_fault_cluster):
+    """That release reads no copies, so it must not trust the end position."""
+    cluster = start_fault_cluster(1, 1, 1, **wal_records.SETTINGS)
+    revert_to_format(cluster, PREVIOUS_FORMAT)
+    zero_last_writes(cluster, later_write_count=0)
+    result = cluster.run_dev("start", "--binary", PREVIOUS_RELEASE, 1, expected_status=None)
+    assert "lost writes" in result.stderr
+    assert append_record(cluster, 1) != 0
 
 
 @pytest.mark.parametrize("replica_count", [1, 3])

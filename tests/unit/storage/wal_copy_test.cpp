@@ -85,7 +85,7 @@ TEST(WalCopy, SurvivesTheLossOfAnySectorOfEachCopy) {
 
 TEST_F(WalCopyTest, DamageInBothCopiesOfTheLastWriteIsNoTornWrite) {
   const std::uint64_t position = write_entries({0}, kFullBlockBodySize);
-  for (const std::size_t start : {2 * kSectorSize, 3 * kSectorSize}) {
+  for (const std::size_t start : {(2 * kSectorSize) + 20, (3 * kSectorSize) + 20}) {
     get_files().flip_bit(kWalPath, position + start);
     get_files().flip_bit(kWalEndPath, get_copy_position(*this, position) + start);
   }
