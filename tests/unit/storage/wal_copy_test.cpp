@@ -163,6 +163,20 @@ TEST_F(WalCopyTest, BootWithoutSpaceForCopiesUsesEndBlocks) {
   EXPECT_TRUE(get_damage(0).has_unknown_lost_writes());
 }
 
+TEST(WalCopy, WriteThatOvertakesALargeOneProvesNoLoss) {
+  TestNode node;
+  node.options.storage.wal_size = 2 << 20;
+  node.machine.get_options().power_loss_mode = PowerLossMode::kDropAll;
+  node.create_groups(1);
+  for (const auto& [body_size, latency] : {std::pair(150'000, 1000ms), std::pair(100, 1ms)}) {
+    node.machine.get_options().disk_latency = {.min = latency, .max = latency};
+    node.host->append_entry(make_group(0), body_size);
+    node.world.run_for(5ms);
+  }
+  node.restart_node();
+  verify_promises(node.directory.shards[0], node.expected, false);
+}
+
 // Starts overlapping writes with and without a copy, and cuts the power at a random time.
 void interrupt_writes(TestNode& node, PowerLossMode mode) {
   environment::Random& random = node.world.get_random();
