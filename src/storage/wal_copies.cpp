@@ -26,7 +26,8 @@ Span get_payload(Span block, std::size_t index) {
 void xor_payload(MutableBytes output, Bytes input) {
   const auto load_word = [](auto* bytes) { return boost::endian::load_little_u64(bytes); };
   for (std::size_t start = 0; start < kSectorPayloadSize; start += sizeof(std::uint64_t))
-    boost::endian::store_little_u64(&output[start], load_word(&output[start]) ^ load_word(&input[start]));
+    boost::endian::store_little_u64(&output[start],
+                                    load_word(&output[start]) ^ load_word(&input[start]));
 }
 
 Payload compute_parity(Bytes block) {

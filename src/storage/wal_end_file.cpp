@@ -18,7 +18,8 @@ std::string get_wal_end_path(const std::string& shard_path) { return shard_path 
 
 Buffer encode_wal_end_block(WalPosition position, WalEndLayout layout, std::size_t block_index) {
   const AlignedBuffer block(io::kBlockSize);
-  SectorEncoder(block.get_bytes()).finish_write(position, false, get_block_salt(layout, block_index));
+  SectorEncoder(block.get_bytes())
+      .finish_write(position, false, get_block_salt(layout, block_index));
   return block.share_prefix(io::kBlockSize);
 }
 

@@ -58,7 +58,8 @@ class WalScanner {
     scan_.head = find_head();
     discard_undecidable_writes();
     std::erase_if(scan_.entries, [&](const auto& entry) { return entry.position >= scan_.head; });
-    std::erase_if(scan_.restored_blocks, [&](const auto& item) { return item.first >= scan_.head; });
+    std::erase_if(scan_.restored_blocks,
+                  [&](const auto& item) { return item.first >= scan_.head; });
     for (ScannedWrite& write : suspect_writes_) {
       write.range.end = std::min(write.range.end, scan_.head);
       if (write.range.start < scan_.head) report_damage(write);

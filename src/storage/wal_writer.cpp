@@ -295,7 +295,7 @@ AlignedBuffer WalWriter::take_buffer(std::size_t size) {
   });
   if (spare == spare_buffers_.end()) {
     return size <= kMaxPlainBufferSize ? AlignedBuffer(std::bit_ceil(size))
-                                        : AlignedBuffer::create_in_huge_pages(size);
+                                       : AlignedBuffer::create_in_huge_pages(size);
   }
   AlignedBuffer buffer = std::move(*spare);
   spare_buffers_.erase(spare);

@@ -32,9 +32,8 @@ environment::FileSystem& UnreliableDisk::begin_damage(std::string_view kind,
 std::string UnreliableDisk::choose_file() {
   const environment::FileSystem& files = node_.get_machine().get_file_system();
   const auto pattern = choose_value<std::string_view>(
-      random_,
-      {"/wal", "/wal", "/wal", "/end-position", "/segments/", "/segments/", "/checkpoint",
-       "/records", "/"});
+      random_, {"/wal", "/wal", "/wal", "/end-position", "/segments/", "/segments/", "/checkpoint",
+                "/records", "/"});
   std::vector<std::string> paths = files.list_files();
   std::erase_if(paths, [&](const std::string& path) {
     return path.find(pattern) == std::string::npos || files.get_file_size(path) == 0;
