@@ -13,7 +13,7 @@ MARKER = "acknowledged"
 VALUE = MARKER * 2
 
 
-def append_on_majority(cluster):
+def append_on_majority(cluster, later_write_count=5):
     """Appends VALUE to "events" while any other member is down. Returns the nodes that have it.
 
     Writes of another topic follow it, so no boot can take its write for a torn one.
@@ -25,7 +25,7 @@ def append_on_majority(cluster):
     if len(member_ids) > 1:
         cluster.run_dev("kill", member_ids.pop())
     cluster.produce_lines("events", [VALUE])
-    for _ in range(5):
+    for _ in range(later_write_count):
         cluster.produce_lines("other", ["a later write"])
     return member_ids
 
@@ -34,6 +34,13 @@ def find_wal_block(cluster, node_id):
     """Returns the path of the WAL, and the position of the block that holds VALUE."""
     path = cluster.get_data_directory(node_id) / "shard-0/wal"
     return path, path.read_bytes().index(MARKER.encode()) // damage.BLOCK_SIZE * damage.BLOCK_SIZE
+
+
+def destroy_entry(cluster, node_id):
+    """Zeroes the write that holds VALUE, the next block, and their copies."""
+    path, position = find_wal_block(cluster, node_id)
+    damage.overwrite_bytes(path, position, bytes(2 * damage.BLOCK_SIZE))
+    damage.zero_wal_copies(path)
 
 
 def find_wal_head(path, start):
