@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/compaction_policy.h"
 #include "control/topic_state.h"
 
 namespace vrlog::control {
@@ -13,6 +14,14 @@ struct TopicConfig {
   std::int64_t segment_ms = 0;
   std::int64_t max_message_bytes = 0;
   bool uses_log_append_time = false;
+  // cleanup.policy contains each of them.
+  bool has_delete_policy = true;
+  bool has_compact_policy = false;
+  // Absent without has_compact_policy, and while the change to it is delayed.
+  std::optional<CompactionPolicy> compaction;
+  // How far a record's timestamp may lie before and after the clock of the node that receives it.
+  std::int64_t max_timestamp_lag_ms = INT64_MAX;
+  std::int64_t max_timestamp_lead_ms = INT64_MAX;
   // The rest follows from TopicState.
   bool is_mirror_target = false;
   bool has_mirror_change = false;

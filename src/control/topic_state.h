@@ -71,6 +71,8 @@ struct TopicState {
   // The limits that stay in force while a shorter retention is delayed.
   std::optional<std::int64_t> previous_retention_bytes;
   std::optional<std::int64_t> previous_retention_ms;
+  // cleanup.policy has gained compact, and that change can still be undone.
+  bool is_compaction_delayed = false;
 
   // Change it with set_mirror_state.
   MirrorState mirror_state = MirrorState::kNone;
@@ -91,8 +93,13 @@ struct TopicState {
 
   void set_mirror_state(MirrorState state);
 
-  bool has_delayed_retention() const { return previous_retention_bytes || previous_retention_ms; }
-  void end_retention_delay() { previous_retention_bytes = previous_retention_ms = std::nullopt; }
+  bool has_delayed_retention() const {
+    return previous_retention_bytes || previous_retention_ms || is_compaction_delayed;
+  }
+  void end_retention_delay() {
+    previous_retention_bytes = previous_retention_ms = std::nullopt;
+    is_compaction_delayed = false;
+  }
 
   // Once kMaxReleasedNameCount is reached, every name counts as released.
   bool has_released_name(std::string_view name) const;
@@ -116,6 +123,7 @@ struct TopicState {
     field("lost_nodes", self.lost_nodes);
     field("decoy_key", self.decoy_key);
     field("cluster_settings", self.cluster_settings);
+    field("is_compaction_delayed", self.is_compaction_delayed);
   }
 };
 

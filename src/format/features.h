@@ -62,6 +62,7 @@ enum class Feature : std::uint8_t {
   kAnonymousRestriction = 8,  // A new cluster sets acl.restrict.anonymous.
   kFailureCodes = 8,          // ErrorCause and ReplicaProblem accompany the messages.
   kTopicState = 8,            // TopicDefinition::state
+  kCompaction = 8,            // CompactCommand, range files, sparse batches, and timestamp limits
   kFleetRolls = 8,            // FleetRoll, RollStep and NodeReport::load
 };
 

@@ -30,7 +30,9 @@ enum class DiskPriority : std::uint8_t {
   kWriteBack,
   kSnapshot,
   // For batches that can take many milliseconds. It yields its core to the event loops.
-  kLargeDecompression
+  kLargeDecompression,
+  // For log compaction, which yields its core in the same way.
+  kCompaction
 };
 
 // Runs blocking jobs off the event loop, one at a time and in order. Different queues run

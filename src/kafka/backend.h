@@ -47,6 +47,14 @@ struct TopicInfo {
   bool checks_origins = false;
   // Clients see it in place of each lower leader epoch of a record.
   LeaderEpoch min_record_epoch;
+  // cleanup.policy contains each of them.
+  bool has_delete_policy = true;
+  bool has_compact_policy = false;
+  // message.timestamp.before.max.ms and message.timestamp.after.max.ms, where they apply.
+  std::int64_t max_timestamp_lag_ms = INT64_MAX;
+  std::int64_t max_timestamp_lead_ms = INT64_MAX;
+  // The formats of the cluster and of the topic let a mirror copy offsets without records.
+  bool takes_sparse_batches = false;
 };
 
 struct PartitionInfo {

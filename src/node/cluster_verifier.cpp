@@ -106,7 +106,30 @@ class ClusterVerifier::GroupComparison {
       return retry_comparison(fmt::format("node {} ends at offset={}, below a peer's offset={}",
                                           nodes_[index], replies[index].records.end, *end_));
     }
-    checksum_records();
+    if (position_ == Offset{0} || group_.topic < kFirstUserTopic) return checksum_records();
+    // A member that is behind may still name files that the others have replaced.
+    const auto newest =
+        std::ranges::max_element(replies, {}, [](const auto& reply) { return reply.applied.op; });
+    history_verifier_.list_range_files(nodes_[newest - replies.begin()],
+                                       [this](Result<std::vector<format::RangeFile>> files) {
+                                         if (!files) return retry_comparison(files.error().message);
+                                         files_ = *std::move(files);
+                                         verify_range_files();
+                                       });
+  }
+
+  void verify_range_files() {
+    const auto file =
+        std::ranges::upper_bound(files_, verified_file_end_, {}, &format::RangeFile::end);
+    if (file == files_.end()) return checksum_records();
+    history_verifier_.verify_range_file(nodes_, *file,
+                                        [this, end = file->end](const Result<>& result) {
+                                          if (!result)
+                                            return retry_comparison(result.error().message);
+                                          verified_file_end_ = end;
+                                          progress_time_ = verifier_.loop_.get_monotonic_time();
+                                          verify_range_files();
+                                        });
   }
 
   void checksum_records() {
@@ -164,7 +187,9 @@ class ClusterVerifier::GroupComparison {
   Task on_done_;
   format::Membership membership_;
   std::vector<NodeId> nodes_;
-  // The records below position_ are equal or expired.
+  std::vector<format::RangeFile> files_;
+  Offset verified_file_end_;
+  // The records below position_ are equal, expired or compacted.
   Offset position_;
   std::optional<Offset> end_;
   std::uint64_t bytes_per_call_ = kMaxBytesPerCall;

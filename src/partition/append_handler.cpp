@@ -228,7 +228,8 @@ void AppendHandler::open_entry(std::size_t batch_size) {
   const TopicConfig& config = context_.config;
   const LogTime now = context_.get_log_time();
   const std::uint64_t max_segment_size = get_max_segment_size(config);
-  const bool starts_segment = next_offset_ == context_.state.log.start_offset ||
+  const bool starts_segment = std::exchange(context_.should_start_segment, false) ||
+                              next_offset_ == context_.state.log.start_offset ||
                               segment_size_ + batch_size > max_segment_size ||
                               now - segment_first_time_ >= get_max_segment_age_ms(config);
   if (starts_segment) {

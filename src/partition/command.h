@@ -6,16 +6,13 @@
 #include "base/buffer.h"
 #include "base/ids.h"
 #include "format/features.h"
+#include "partition/compaction/compaction_state.h"
+#include "partition/log_time.h"
 #include "vsr/request.h"
 
 // The bodies of a partition's kCommand entries. Each carries the primary's decisions, so applying
 // one needs no clock and no configuration.
 namespace vrlog::partition {
-
-// The milliseconds that the partition's primaries have measured on an io::RunningClock. Each
-// primary continues from the last committed value, so log time never runs ahead of real time,
-// whatever wall clocks and record timestamps say. Retention and producer expiry use it.
-using LogTime = StrongInteger<struct LogTimeTag, std::int64_t>;
 
 // The fields of a vsr::Origin that are replicated.
 struct BatchOrigin {
@@ -115,7 +112,8 @@ struct SkipOffsetsCommand {
   static void visit_fields(auto& self, auto& field) { field("offset", self.offset); }
 };
 
-using Command = std::variant<AppendCommand, ExpireCommand, DeleteRecordsCommand, HideRecordsCommand,
-                             UndeleteRecordsCommand, RaiseEpochCommand, SkipOffsetsCommand>;
+using Command =
+    std::variant<AppendCommand, ExpireCommand, DeleteRecordsCommand, HideRecordsCommand,
+                 UndeleteRecordsCommand, RaiseEpochCommand, SkipOffsetsCommand, CompactCommand>;
 
 }  // namespace vrlog::partition

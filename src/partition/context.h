@@ -15,22 +15,27 @@ struct Context {
   GroupId group;
   vsr::StateMachineHost& host;
   io::EventLoop& loop;
+  storage::SegmentCache& cache;
   io::RunningClock clock;
   storage::SegmentLog segments;
   TopicConfig config{.retention_ms = -1};
   PartitionState state;
-  RecordReader records{segments, state.log};
+  RangeFileStore ranges{group, segments.get_table().get_directory(), state.log, cache, host};
+  RecordReader records{segments, ranges, state.log};
   PartitionStatistics statistics;
   // While leading, the time of clock at which the log time would have been zero.
   MonotonicTime log_time_origin;
   LeadershipEvidence leadership;
   // Every member had the records below it before any seal, so every salvage copies them.
   Offset salvageable_end;
+  // Makes the primary start a segment with the next append.
+  bool should_start_segment = false;
 
   bool is_disk_full() const { return host.is_disk_full() || segments.is_out_of_space(); }
   LeaderEpoch get_visible_epoch(LeaderEpoch epoch) const {
     return std::max(epoch, config.min_record_epoch);
   }
+  Offset get_stable_offset() const { return state.log.end_offset; }
   LogTime get_log_time() const {
     return LogTime{(clock.get_monotonic_time() - log_time_origin) / 1ms};
   }

@@ -28,6 +28,9 @@ void DeleteHandler::find_batch(std::uint64_t id, Offset offset) {
   context_.records.read_batch(offset, [this, id, offset](const Result<Buffer>& bytes) {
     if (!bytes) return finish_deletion(id, Status::kStorageError);
     const storage::BatchView batch(*bytes);
+    // Compaction has removed the batch that had this offset.
+    if (batch.get_base_offset() > offset)
+      return set_command(id, DeleteRecordsCommand{offset, offset, offset});
     set_command(id, DeleteRecordsCommand{offset, batch.get_base_offset(), batch.get_end_offset()});
   });
 }

@@ -116,8 +116,11 @@ void DuplicateChecker::start_check() {
 
 void DuplicateChecker::compare_records(const Result<Buffer>& stored) {
   const Check& check = checks_.front();
-  if (!stored || stored->empty()) {
-    const bool has_expired = check.original.base_offset < context_.state.log.start_offset;
+  const std::optional<BatchView> batch = stored ? storage::parse_batch(*stored) : std::nullopt;
+  // Compaction can have removed the original, or some of its records.
+  if (!batch || batch->get_base_offset() != check.original.base_offset ||
+      batch->get_record_count() != check.original.record_count) {
+    const bool has_expired = check.original.base_offset < context_.state.log.get_segment_start();
     return finish_check(has_expired ? compare_crcs(check.original, check.batch)
                                     : Comparison::kUnreadable);
   }

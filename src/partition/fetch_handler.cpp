@@ -125,8 +125,7 @@ void FetchHandler::handle_read(FetchId id, Offset read_limit, Result<Buffer> bat
     return;
   }
   // Waiting adds nothing to a read that stopped short of the end.
-  if (batches->size() < request.min_size &&
-      storage::check_batch_sequence(*batches)->end >= read_limit &&
+  if (batches->size() < request.min_size && storage::find_end_offset(*batches) >= read_limit &&
       suspend_fetch(fetch->second, request.min_size - batches->size())) {
     return;
   }

@@ -1,8 +1,10 @@
 #include "partition/partition.h"
 
 #include "base/checksum.h"
+#include "base/completion.h"
 #include "base/probe.h"
 #include "partition/append_handler.h"
+#include "partition/compaction/compactor.h"
 #include "partition/delete_handler.h"
 #include "partition/offset_handler.h"
 #include "partition/record_store.h"
@@ -21,16 +23,26 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
       : context_{.group = group,
                  .host = host,
                  .loop = cache.get_loop(),
+                 .cache = cache,
                  .clock = io::RunningClock(cache.get_loop(), max_tick_interval),
                  .segments = storage::SegmentLog(group, std::move(directory), cache, *this)} {}
 
-  Result<> open_segments() override { return segments_.get_recovery().open_segments(); }
+  Result<> open_segments() override {
+    TRY(context_.ranges.open_files());
+    return segments_.get_recovery().open_segments();
+  }
   void set_carried_runs(std::vector<storage::RecordRun> runs) override {
     segments_.get_recovery().set_carried_runs(std::move(runs));
   }
-  void close_segments(Task on_closed) override { segments_.close_segments(std::move(on_closed)); }
+  void close_segments(Task on_closed) override {
+    const Completion completion(std::move(on_closed));
+    segments_.close_segments(completion.add_part());
+    context_.ranges.close_files(completion.add_part());
+    completion.seal_parts();
+  }
   void set_config(const TopicConfig& config) override {
     const TopicConfig previous = std::exchange(context_.config, config);
+    compactor_.handle_config_change(previous);
     if (config.retention_bytes != previous.retention_bytes && may_need_trim())
       context_.host.request_checkpoint();
   }
@@ -62,6 +74,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     if (entry.kind == format::EntryKind::kCommand) {
       const Command command = TRY(format::decode_value<Command>(entry.body, entry.version));
       TRY(std::visit([this](const auto& value) { return this->apply_command(value); }, command));
+      compactor_.handle_log_change();
     }
     if (vsr::get_next_format_version(entry) < ExpiredProducers::kFirstVersion) {
       log_.expired_producers = {};
@@ -102,14 +115,14 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
   }
 
   void sync_records(Task on_synced) override {
-    checkpoint_start_offset_ = log_.start_offset;
+    start_checkpoint();
     segments_.sync_batches(std::move(on_synced));
   }
 
   std::optional<vsr::CarriedChunk> carry_records(vsr::OffsetRange carried, Offset end) override {
     const auto records = segments_.carry_batches({carried.start, carried.end}, end);
     if (!records) return std::nullopt;
-    checkpoint_start_offset_ = log_.start_offset;
+    start_checkpoint();
     const storage::RecordRun& run = records->run;
     return vsr::CarriedChunk{
         records->keeps_pinned_runs,
@@ -118,22 +131,28 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
 
   void handle_checkpoint_durable() override {
     segments_.get_retention().delete_segments_below(checkpoint_start_offset_);
-    // A segment that was written under the present limits is never worth the copy.
-    segments_.get_trimmer().schedule_trim(checkpoint_start_offset_,
-                                          get_max_segment_size(context_.config));
-    if (checkpoint_start_offset_ < log_.start_offset) context_.host.request_checkpoint();
+    context_.ranges.handle_checkpoint_durable();
+    // A segment that was written under the present limits is never worth the copy, unless a
+    // compaction pass has left only its last batches.
+    segments_.get_trimmer().schedule_trim(
+        checkpoint_start_offset_,
+        ends_compaction_pass() ? 0 : get_max_segment_size(context_.config));
+    if (checkpoint_start_offset_ < log_.get_segment_start()) context_.host.request_checkpoint();
   }
 
   std::string find_revert_blocker(FormatVersion version) const override {
     if (version < DeleteRecordsCommand::kFirstVersion && delete_handler_.has_proposals()) {
       return "a DeleteRecords request that is in progress; try again";
     }
+    if (version < CompactCommand::kFirstVersion && compactor_.has_proposals())
+      return "a compaction that is in progress; try again";
     return log_.find_revert_blocker(version);
   }
 
   void start_leading() override {
     context_.log_time_origin = context_.clock.get_monotonic_time() - (log_.log_time.value * 1ms);
     append_handler_.start_leading();
+    compactor_.start_leading();
   }
 
   void prepare_handover() override { append_handler_.prepare_handover(); }
@@ -144,6 +163,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     fetch_handler_.stop_leading();
     offset_handler_.stop_leading();
     delete_handler_.stop_leading();
+    compactor_.stop_leading();
   }
 
   void handle_request(vsr::Request request, vsr::ReplyCallback on_reply) override {
@@ -181,6 +201,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     const LogTime now = context_.get_log_time();
     append_handler_.handle_tick();
     delete_handler_.handle_tick();
+    compactor_.handle_tick();
     if (is_expiry_proposed_) return;
     TopicConfig config = context_.config;
     // An operator may have raised the limits, and a deletion cannot be undone.
@@ -197,24 +218,35 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
 
  private:
   void adopt_state(StoredState state) {
-    if (state.log.start_offset < log_.start_offset)
-      segments_.get_retention().lower_start(state.log.start_offset);
+    if (state.log.get_segment_start() < log_.get_segment_start())
+      segments_.get_retention().lower_start(state.log.get_segment_start());
     log_ = std::move(state.log);
     context_.state.producers.load_rows(std::move(state.producers));
     const Result<> adopted =
-        segments_.get_recovery().adopt_checkpoint({log_.start_offset, log_.end_offset});
+        segments_.get_recovery().adopt_checkpoint({log_.get_segment_start(), log_.end_offset});
     if (!adopted) return handle_segment_error(adopted.error());
     // A revert checks only these layouts.
     for (const auto& [layout, start] : log_.layouts)
       segments_.get_recovery().restore_lost_segment(start, layout);
     segments_.get_recovery().verify_suspected_ranges();
+    context_.ranges.handle_state_change();
     if (segments_.get_retention().has_expired_segments() || may_need_trim())
       context_.host.request_checkpoint();
   }
 
   bool may_need_trim() const {
     return std::cmp_less(get_max_segment_size(context_.config), context_.config.segment_bytes) &&
-           segments_.get_table().get_first_base_offset() < log_.start_offset;
+           segments_.get_table().get_first_base_offset() < log_.get_segment_start();
+  }
+
+  bool ends_compaction_pass() const {
+    return log_.compaction.end_offset > log_.start_offset &&
+           log_.compaction.examined_end > log_.compaction.end_offset;
+  }
+
+  void start_checkpoint() {
+    checkpoint_start_offset_ = log_.get_segment_start();
+    context_.ranges.handle_checkpoint_start();
   }
 
   template <typename Body>
@@ -251,13 +283,14 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     return {};
   }
 
-  // The other commands can raise the start offset.
+  // The other commands can raise the start of the segments.
   Result<> apply_command(const auto& command) {
-    const Offset previous_start = log_.start_offset;
+    const auto previous = std::pair(log_.start_offset, log_.compaction.revision);
     TRY(context_.state.apply_command(command));
-    if (log_.start_offset == previous_start) return {};
+    if (std::pair(log_.start_offset, log_.compaction.revision) == previous) return {};
+    context_.ranges.handle_state_change();
     hit_probe<"partition.records_expired">();
-    segments_.get_retention().advance_start(log_.start_offset);
+    segments_.get_retention().advance_start(log_.get_segment_start());
     // On a full disk the checkpoint may need the space that the deletion frees.
     if (context_.is_disk_full()) segments_.get_retention().delete_expired_segments();
     context_.host.request_checkpoint();
@@ -288,8 +321,9 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
   OffsetHandler offset_handler_{context_};
   DeleteHandler delete_handler_{context_};
   SpanCutter span_cutter_{context_};
+  Compactor compactor_{context_};
   SegmentRecordStore record_store_{context_, fetch_handler_};
-  // The start offset in the checkpoint that is being written.
+  // The start of the segments in the checkpoint that is being written.
   Offset checkpoint_start_offset_;
   bool is_expiry_proposed_ = false;
   Lifetime lifetime_;
@@ -314,7 +348,7 @@ Buffer get_entry_batches(const format::Entry& entry) {
 
 Result<vsr::OffsetRange> check_snapshot(const Buffer& snapshot, FormatVersion version) {
   const LogState log = TRY(decode_snapshots({snapshot}, version)).log;
-  return vsr::OffsetRange{log.start_offset, log.end_offset};
+  return vsr::OffsetRange{log.get_segment_start(), log.end_offset};
 }
 
 }  // namespace vrlog::partition

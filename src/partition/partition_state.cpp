@@ -64,10 +64,18 @@ Result<> LogState::advance_start(Offset start) {
   layouts.erase(layouts.begin(), find_start_of(layouts, start_offset));
   epochs.erase(epochs.begin(), find_start_of(epochs, start_offset));
   std::erase_if(spans, [&](const RetentionSpan& span) { return span.end_offset <= start_offset; });
+  compaction.remove_ranges_below(start_offset);
   return {};
 }
 
 std::string LogState::find_revert_blocker(FormatVersion version) const {
+  if (const Offset end = std::max(compaction.end_offset, compaction.sparse_end);
+      end > start_offset && !has_feature(version, Feature::kCompaction)) {
+    return fmt::format(
+        "compacted records below offset={}; delete the topic with --purge, or set "
+        "cleanup.policy=delete and delete the records below that offset",
+        end);
+  }
   Offset layout_end = end_offset;
   for (auto start = layouts.rbegin(); start != layouts.rend(); ++start) {
     if (version < storage::get_first_reading_version(start->layout)) {
@@ -100,6 +108,7 @@ void PartitionState::start_epoch(LeaderEpoch epoch) {
 void PartitionState::select_format(FormatVersion version) {
   log.origins.select_format(version);
   producers.select_format(version);
+  if (!has_feature(version, Feature::kCompaction)) log.compaction = {};
   storage::SegmentLayout layout = storage::kSegmentLayout1;
   if (has_feature(version, Feature::kCompactLayout)) layout = storage::kCompactLayout;
   if (has_feature(version, Feature::kBlockLayout)) layout = storage::kBlockLayout;
@@ -124,6 +133,8 @@ Result<> PartitionState::apply_command(const AppendCommand& command) {
                         log.end_offset);
     }
     log.end_offset = batch.get_end_offset();
+    if (batch.get_record_count() < batch.get_offset_count())
+      log.compaction.sparse_end = log.end_offset;
     span.max_timestamp = std::max(span.max_timestamp, batch.get_max_timestamp());
     rest = rest.subspan(batch.get_size());
   }
@@ -174,6 +185,25 @@ Result<> PartitionState::apply_command(const SkipOffsetsCommand& command) {
   }
   log.end_offset = command.offset;
   return log.advance_start(command.offset);
+}
+
+Result<> PartitionState::apply_command(const CompactCommand& command) {
+  if (command.revision != log.compaction.revision + 1) return {};
+  if (command.start > log.get_segment_start() || command.start >= command.end ||
+      command.end > log.end_offset) {
+    return make_error(ErrorCode::kCorruption,
+                      "a command compacts offsets [{}, {}), but the segments hold [{}, {})",
+                      command.start, command.end, log.get_segment_start(), log.end_offset);
+  }
+  log.log_time = command.log_time;
+  log.compaction.replace_ranges(command);
+  log.compaction.remove_ranges_below(log.start_offset);
+  for (const auto& [offset, size] : command.reductions) {
+    const auto span = std::ranges::upper_bound(log.spans, offset, {}, &RetentionSpan::end_offset);
+    if (offset >= log.start_offset && span != log.spans.end())
+      span->size = std::max<std::int64_t>(static_cast<std::int64_t>(span->size) - size, 0);
+  }
+  return {};
 }
 
 }  // namespace vrlog::partition

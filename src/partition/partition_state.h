@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "partition/expired_producers.h"
@@ -74,6 +75,7 @@ struct LogState {
   ExpiredProducers expired_producers;
   // Empty below vsr::Origin::kFirstVersion.
   OriginTable origins;
+  CompactionState compaction;
 
   // The first offset that clients may read.
   Offset get_low_watermark() const {
@@ -84,6 +86,8 @@ struct LogState {
   Offset get_restorable_offset() const {
     return partial_deletion ? partial_deletion->offset : start_offset;
   }
+  // The first offset that the segments retain. The records below it are compacted or expired.
+  Offset get_segment_start() const { return std::max(start_offset, compaction.end_offset); }
   LeaderEpoch get_leader_epoch() const { return epochs.back().epoch; }
   LeaderEpoch find_epoch_of_offset(Offset offset) const;
   std::pair<storage::SegmentLayout, Offset> find_layout_and_end(Offset offset) const;
@@ -107,6 +111,7 @@ struct LogState {
     field("delayed_deletions", self.delayed_deletions, {.min = HideRecordsCommand::kFirstVersion});
     field("expired_producers", self.expired_producers, {.min = ExpiredProducers::kFirstVersion});
     field("origins", self.origins, {.min = vsr::Origin::kFirstVersion});
+    field("compaction", self.compaction, Feature::kCompaction);
   }
 };
 
@@ -125,6 +130,7 @@ struct PartitionState {
   Result<> apply_command(const HideRecordsCommand& command);
   Result<> apply_command(const UndeleteRecordsCommand& command);
   Result<> apply_command(const SkipOffsetsCommand& command);
+  Result<> apply_command(const CompactCommand& command);
 };
 
 }  // namespace vrlog::partition

@@ -13,6 +13,8 @@ using storage::kBatchMagic;
 using storage::kCompressionMask;
 
 constexpr std::uint16_t kLogAppendTimeBit = 0x08;
+// Kafka's INVALID_TIMESTAMP. No partition sends it, so it is not in the stored enumeration.
+constexpr auto kInvalidTimestampStatus = static_cast<Status>(32);
 
 std::uint32_t compute_batch_crc(Bytes batch) {
   return compute_crc32c(batch.subspan(batch_field::Crc::kEnd));
@@ -119,7 +121,8 @@ struct VisitOptions {
   bool should_check_portability = false;
 };
 
-Result<> visit_records(BatchView batch, VisitOptions options, const auto& visitor) {
+// Returns the decompressed records, if batch has a codec.
+Result<Buffer> visit_records(BatchView batch, VisitOptions options, const auto& visitor) {
   Bytes records = batch.get_bytes().subspan(kBatchHeaderSize);
   Buffer decompressed;
   if (get_compression(batch) != Compression::kNone) {
@@ -134,8 +137,8 @@ Result<> visit_records(BatchView batch, VisitOptions options, const auto& visito
   Record record;
   std::int32_t delta = -1;
   for (std::int32_t index = 0; index < batch.get_record_count(); ++index) {
-    if (!parse_record(reader.read_prefixed_bytes(), batch, delta, options.should_keep_headers,
-                      record)) {
+    const Bytes body = reader.read_prefixed_bytes();
+    if (!parse_record(body, batch, delta, options.should_keep_headers, record)) {
       return make_error(ErrorCode::kCorruption,
                         "record index={} of record_count={} is malformed or has a wrong offset",
                         index, batch.get_record_count());
@@ -143,9 +146,9 @@ Result<> visit_records(BatchView batch, VisitOptions options, const auto& visito
     if ((batch.get_attributes() & kLogAppendTimeBit) != 0) {
       record.timestamp = batch.get_max_timestamp();
     }
-    visitor(record);
+    visitor(record, body);
   }
-  if (reader.is_complete()) return {};
+  if (reader.is_complete()) return decompressed;
   return make_error(ErrorCode::kCorruption, "bytes follow the last of record_count={} records",
                     batch.get_record_count());
 }
@@ -197,7 +200,8 @@ tl::expected<void, BatchError> validate_header(BatchView batch, const BatchLimit
                             batch.get_attributes());
   }
   if ((batch.get_base_offset() != Offset{0} && !limits.is_mirror_target) ||
-      batch.get_record_count() <= 0 || batch.get_offset_count() != batch.get_record_count()) {
+      batch.get_record_count() <= 0 || batch.get_offset_count() < batch.get_record_count() ||
+      (batch.get_offset_count() > batch.get_record_count() && !limits.allows_sparse_batches)) {
     return make_batch_error(Status::kInvalidRecord,
                             "base_offset={} and last_offset_delta={} do not match record_count={}",
                             batch.get_base_offset(), batch.get_offset_count() - 1,
@@ -274,15 +278,31 @@ tl::expected<void, BatchError> validate_single_batch(Buffer& batch, const BatchL
   const BatchView view(batch);
   if (auto result = validate_header(view, limits); !result) return result;
   std::int64_t max_timestamp = INT64_MIN;
-  const Result<> result = visit_records(
+  std::optional<std::int64_t> invalid_timestamp;
+  bool lacks_key = false;
+  const Result<Buffer> result = visit_records(
       view,
       {.max_decompressed_size = limits.max_decompressed_size, .should_check_portability = true},
-      [&](const Record& record) { max_timestamp = std::max(max_timestamp, record.timestamp); });
+      [&](const Record& record, Bytes /*body*/) {
+        max_timestamp = std::max(max_timestamp, record.timestamp);
+        lacks_key |= !record.key;
+        if ((record.timestamp < limits.min_timestamp || record.timestamp > limits.max_timestamp) &&
+            record.timestamp != -1)
+          invalid_timestamp = record.timestamp;
+      });
   if (!result) {
     // The CRC matched, so a retry would fail again: neither status is retriable.
     const bool is_too_large = result.error().code == ErrorCode::kNoSpace;
     return make_batch_error(is_too_large ? Status::kMessageTooLarge : Status::kInvalidRecord, "{}",
                             result.error().message);
+  }
+  if (lacks_key && limits.needs_keys)
+    return make_batch_error(Status::kInvalidRecord,
+                            "a compacted topic takes no record without a key");
+  if (invalid_timestamp) {
+    return make_batch_error(kInvalidTimestampStatus,
+                            "timestamp={} is outside the topic's limits [{}, {}]",
+                            *invalid_timestamp, limits.min_timestamp, limits.max_timestamp);
   }
   if (limits.compression && limits.compression != get_compression(view)) [[unlikely]]
     return recompress_batch(batch, limits, max_timestamp);
@@ -399,9 +419,15 @@ Result<> for_each_record(Bytes batches, absl::FunctionRef<void(const Record&)> v
                         "the batch at remaining_size={} has an invalid header or CRC",
                         remaining_size);
     }
-    TRY(visit_records(*batch, {.should_keep_headers = should_keep_headers}, visitor));
+    TRY(visit_records(*batch, {.should_keep_headers = should_keep_headers},
+                      [&](const Record& record, Bytes /*body*/) { visitor(record); }));
   }
   return {};
+}
+
+Result<Buffer> for_each_encoded_record(BatchView batch,
+                                       absl::FunctionRef<void(const Record&, Bytes)> visitor) {
+  return visit_records(batch, {}, visitor);
 }
 
 }  // namespace vrlog::partition

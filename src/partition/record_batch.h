@@ -31,6 +31,13 @@ struct BatchLimits {
   bool is_mirror_target = false;
   // A batch with another codec is replaced by one with this codec.
   std::optional<Compression> compression;
+  // Set for a compacted topic.
+  bool needs_keys = false;
+  // The range of the records' timestamps. It does not apply to -1, which means no timestamp.
+  std::int64_t min_timestamp = INT64_MIN;
+  std::int64_t max_timestamp = INT64_MAX;
+  // A mirrored batch may have fewer records than offsets.
+  bool allows_sparse_batches = false;
 };
 
 struct BatchError {
@@ -86,5 +93,10 @@ Buffer build_batch(std::span<const Record> records, const BatchOptions& options 
 // A record is valid only during the call.
 Result<> for_each_record(Bytes batches, absl::FunctionRef<void(const Record&)> visitor,
                          bool should_keep_headers = true);
+
+// Passes each record of a verified batch to visitor, without its headers, and with its encoding
+// behind its length. Those bytes are in batch, or else in the result.
+Result<Buffer> for_each_encoded_record(BatchView batch,
+                                       absl::FunctionRef<void(const Record&, Bytes)> visitor);
 
 }  // namespace vrlog::partition

@@ -73,10 +73,13 @@ std::uint64_t SegmentRecordStore::get_stored_size() const {
   if (std::ranges::count(log.layouts, storage::kBlockLayout, &LayoutStart::layout) == 0)
     return size;
   // The files can also hold expired records.
-  return std::min(size, segments_.poll_stored_size().value_or(size));
+  return std::min(size,
+                  segments_.poll_stored_size().value_or(size) + context_.ranges.get_stored_size());
 }
 
-Offset SegmentRecordStore::get_retained_start() const { return context_.state.log.start_offset; }
+Offset SegmentRecordStore::get_retained_start() const {
+  return context_.state.log.get_segment_start();
+}
 
 void SegmentRecordStore::require_retained_records() {
   segments_.get_recovery().drop_unconfirmed_start(
@@ -223,8 +226,19 @@ void SegmentRecordStore::repair_chunk(vsr::RecordChunk chunk, Function<void(Resu
 }
 
 void SegmentRecordStore::scrub_records(std::size_t max_size, Function<void(std::size_t)> on_done) {
-  segments_.get_repairer().scrub_batches(context_.state.log.end_offset, max_size,
-                                         defer_callback(std::move(on_done)));
+  if (!is_scrubbing_segments_) {
+    return context_.ranges.scrub_files(
+        max_size, [this, max_size, on_done = std::move(on_done)](std::size_t size) mutable {
+          is_scrubbing_segments_ = size == 0;
+          size == 0 ? scrub_records(max_size, std::move(on_done)) : on_done(size);
+        });
+  }
+  segments_.get_repairer().scrub_batches(
+      context_.state.log.end_offset, max_size,
+      [this, on_done = defer_callback(std::move(on_done))](std::size_t size) mutable {
+        is_scrubbing_segments_ = size > 0;
+        on_done(size);
+      });
 }
 
 vsr::RecordDigest SegmentRecordStore::get_scrub_digest() const {

@@ -8,8 +8,11 @@ namespace vrlog::partition {
 class SegmentRecordStore final : public vsr::RecordStore {
  public:
   SegmentRecordStore(Context& context, FetchHandler& fetch_handler)
-      : context_(context), segments_(context.segments), fetch_handler_(fetch_handler) {}
+      : context_(context), segments_(context.segments), fetch_handler_(fetch_handler) {
+    context.ranges.set_repair_listener([this] { fetch_handler_.retry_fetches(); });
+  }
 
+  vsr::RangeStore& get_range_store() override { return context_.ranges; }
   vsr::OffsetRange get_stored_range() const override;
   std::uint64_t get_stored_size() const override;
   Offset get_retained_start() const override;
@@ -29,6 +32,9 @@ class SegmentRecordStore final : public vsr::RecordStore {
     segments_.get_recovery().remove_unlisted_segments(files, end);
   }
   std::optional<vsr::OffsetRange> find_damaged_range(Offset start) const override;
+  bool has_damage() const override {
+    return context_.ranges.has_missing_file() || find_damaged_range({});
+  }
   void repair_chunk(vsr::RecordChunk chunk, Function<void(Result<>)> on_done) override;
   void repair_from_parity(Offset start, Function<void(Result<>)> on_done) override;
   void read_damaged_chunk(Offset start, std::size_t max_size,
@@ -50,6 +56,8 @@ class SegmentRecordStore final : public vsr::RecordStore {
   Context& context_;
   storage::SegmentLog& segments_;
   FetchHandler& fetch_handler_;
+  // A pass of the scrubber reads the range files, and then the segments.
+  bool is_scrubbing_segments_ = false;
   Lifetime lifetime_;
 };
 

@@ -62,7 +62,11 @@ std::uint64_t get_max_segment_size(const TopicConfig& config) {
 }
 
 std::int64_t get_max_segment_age_ms(const TopicConfig& config) {
-  return get_time_granularity_ms(config, config.segment_ms);
+  std::int64_t max_ms = config.segment_ms;
+  // Compaction waits until the last record of a segment has that age.
+  if (config.compaction && config.compaction->min_lag_ms > 0)
+    max_ms = std::min(max_ms, std::max<std::int64_t>(config.compaction->min_lag_ms / 16, 1000));
+  return get_time_granularity_ms(config, max_ms);
 }
 
 std::optional<ExpireCommand> plan_expiry(const PartitionState& state, const TopicConfig& config,

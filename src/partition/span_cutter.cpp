@@ -34,7 +34,7 @@ void SpanCutter::start_pass() {
 void SpanCutter::read_batches(Offset offset) {
   const Offset end = search_->span.range.end;
   if (offset >= end) return finish_pass();
-  context_.segments.read_batches(offset, kReadSize, [this, end](const Result<Buffer>& batches) {
+  context_.records.read_batches(offset, kReadSize, [this, end](const Result<Buffer>& batches) {
     if (!batches || batches->empty()) {
       search_.reset();
       retry_time_ = context_.loop.get_monotonic_time() + kRetryDelay;

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
+#include "base/compaction_policy.h"
 #include "base/ids.h"
 
 namespace vrlog::partition {
@@ -32,6 +34,8 @@ struct TopicConfig {
   LeaderEpoch min_leader_epoch;
   // Replies have it in place of every lower epoch. Such an epoch in a request is another topic's.
   LeaderEpoch min_record_epoch;
+  // Set while the primary compacts the partition.
+  std::optional<CompactionPolicy> compaction;
 
   bool operator==(const TopicConfig&) const = default;
 };

@@ -22,7 +22,7 @@ void ReplicaTotals::add_gauges(const vsr::ReplicaStatus& status, const vsr::Reco
   }
   unapplied_entry_count += std::max({status.head, status.commit, status.applied}) - status.applied;
   if (records != nullptr) stored_bytes += records->get_stored_size();
-  if (status.has_holes || (records != nullptr && records->find_damaged_range())) {
+  if (status.has_holes || (records != nullptr && records->has_damage())) {
     ++damaged_replica_count;
   }
 }

@@ -7,6 +7,7 @@
 #include "format/features.h"
 #include "format/membership.h"
 #include "vsr/frozen_state.h"
+#include "vsr/range_store.h"
 #include "vsr/request.h"
 
 // The contract between a replica's host and the application that the group replicates.
@@ -63,6 +64,12 @@ class StateMachineHost {
   virtual void resume_applying() {}
   // RecordStore::find_damaged_range has a range to report. It can be called inside load_snapshot.
   virtual void request_repair() {}
+  // Has the other members copy file from this replica's RangeStore. Reports success once a
+  // majority stores it. A later call cancels this one, and on_done is then dropped.
+  virtual void replicate_range_file(const format::RangeFile& /*file*/,
+                                    RangeStore::Callback on_done) {
+    on_done({});
+  }
   // Drops the reference on another thread, because object may take long to destroy.
   virtual void release_in_background(std::shared_ptr<const void> object) { object.reset(); }
 };
@@ -107,11 +114,13 @@ class RecordStore {
  public:
   virtual ~RecordStore() = default;
 
+  virtual RangeStore& get_range_store() = 0;
   // Includes imported records, so it can end beyond the applied state.
   virtual OffsetRange get_stored_range() const = 0;
   virtual std::uint64_t get_stored_size() const = 0;
-  // The first offset that the applied state retains, including deletions that can be undone. The
-  // stored range starts higher during a state transfer, and after a boot that may have ended one.
+  // The first offset that the applied state retains here, including deletions that can be undone.
+  // The stored range starts higher during a state transfer, and after a boot that may have ended
+  // one. The records below it have expired, or are in the RangeStore.
   virtual Offset get_retained_start() const = 0;
   // The replica has caught up since its boot, so the retained records that it lacks are damage.
   virtual void require_retained_records() = 0;
@@ -148,6 +157,8 @@ class RecordStore {
 
   // Returns the first range from start that a read, boot or the scrubber found damaged.
   virtual std::optional<OffsetRange> find_damaged_range(Offset start = {}) const = 0;
+  // Includes the files of the RangeStore.
+  virtual bool has_damage() const = 0;
   // Replaces the damaged records that a peer's chunk covers.
   virtual void repair_chunk(RecordChunk chunk, Function<void(Result<>)> on_done) = 0;
   // Restores the first damaged records from start with the parity that is stored beside them.

@@ -43,9 +43,8 @@ bool ReplicaMove::can_move(const replica::HostedReplica& replica,
   const vsr::RecordStore* records = replica.get_machine().get_record_store();
   // Without space for a state transfer, a replica that is behind never completes a view change.
   const bool is_blocked = protocol.get_role() == vsr::Role::kViewChange && store.is_disk_full();
-  if (records == nullptr || records->find_damaged_range() ||
-      (!replica.is_voting() && !is_blocked) || replica.is_suspended() || !protocol.is_fresh() ||
-      protocol.get_fork()) {
+  if (records == nullptr || records->has_damage() || (!replica.is_voting() && !is_blocked) ||
+      replica.is_suspended() || !protocol.is_fresh() || protocol.get_fork()) {
     return false;
   }
   const vsr::ReplicaStatus status = protocol.get_status();

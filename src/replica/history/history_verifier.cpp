@@ -77,6 +77,28 @@ void HistoryVerifier::read_lineage(NodeId peer, Lineage disclosed,
                        lifetime_.guard_callback(std::move(on_reply)));
 }
 
+void HistoryVerifier::list_range_files(
+    NodeId peer, Function<void(Result<std::vector<format::RangeFile>>)> on_done) {
+  auto on_reply = [on_done = std::move(on_done)](Result<ListRangeFiles::Reply> reply) mutable {
+    if (!reply && reply.error().code == ErrorCode::kUnsupportedVersion) return on_done({});
+    on_done(
+        std::move(reply).map([](ListRangeFiles::Reply value) { return std::move(value.files); }));
+  };
+  caller_.call_replica(peer, group_, ListRangeFiles{},
+                       lifetime_.guard_callback(std::move(on_reply)));
+}
+
+void HistoryVerifier::verify_range_file(const std::vector<NodeId>& nodes,
+                                        const format::RangeFile& file,
+                                        Function<void(Result<>)> on_done) {
+  auto on_replies = [on_done = std::move(on_done)](
+                        const Result<std::vector<VerifyRangeFile::Reply>>& replies) mutable {
+    on_done(replies.map([](const auto& /*values*/) {}));
+  };
+  caller_.call_replicas(nodes, group_, VerifyRangeFile{file},
+                        lifetime_.guard_callback(std::move(on_replies)));
+}
+
 void HistoryVerifier::compare_digest(NodeId peer, const vsr::RecordDigest& digest,
                                      Callback on_done) {
   read_digest(

@@ -44,6 +44,15 @@ class HistoryVerifier {
   void read_lineage(NodeId peer, Lineage disclosed,
                     Function<void(Result<std::optional<Lineage>>)> on_done);
 
+  // Returns the range files that the applied state of peer names. A release without compaction has
+  // none.
+  void list_range_files(NodeId peer,
+                        Function<void(Result<std::vector<format::RangeFile>>)> on_done);
+  // Makes each of nodes verify file. Replicas never compare compacted records with each other: the
+  // state digest covers the checksum of each file, so two revisions cannot look like a fork.
+  void verify_range_file(const std::vector<NodeId>& nodes, const format::RangeFile& file,
+                         Function<void(Result<>)> on_done);
+
   // Compares the records that digest describes with those of peer.
   void compare_digest(NodeId peer, const vsr::RecordDigest& digest, Callback on_done);
   // Compares about max_size bytes of range between nodes, of which there is at least one.

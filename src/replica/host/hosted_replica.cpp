@@ -370,9 +370,12 @@ void HostedReplica::run_periodic_tasks(MonotonicTime now) {
   checkpointer_.handle_tick(now);
   fork_monitor_->run_periodic_tasks(!transfer_ && !is_suspended_ && lineage_.head.op > Op{}, now);
   if (!transfer_) state_repair_.review_digests();
-  if (vsr::RecordStore* records = machine_->get_record_store(); records != nullptr && !repair_)
-    repair_.emplace(context_, replica_, *records, *fork_monitor_);
-  request_repair();
+  if (machine_->get_record_store() != nullptr) get_record_repair().review_damage();
+}
+
+RecordRepair& HostedReplica::get_record_repair() {
+  if (!repair_) repair_.emplace(context_, replica_, *machine_->get_record_store(), *fork_monitor_);
+  return *repair_;
 }
 
 void HostedReplica::request_repair() {

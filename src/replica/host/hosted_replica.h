@@ -113,6 +113,8 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   Checkpointer& get_checkpointer() { return checkpointer_; }
   SnapshotSource& get_snapshot_source() { return snapshot_source_; }
   ServedCalls& get_served_calls() { return served_calls_; }
+  // Requires a record store. Not for use after close_replica.
+  RecordRepair& get_record_repair();
   // Not for use after close_replica.
   ForkMonitor& get_fork_monitor() { return *fork_monitor_; }
 
@@ -170,6 +172,11 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   void request_checkpoint() override { checkpointer_.request_checkpoint(); }
   void resume_applying() override { schedule_advance(); }
   void request_repair() override;
+  void replicate_range_file(const format::RangeFile& file,
+                            vsr::RangeStore::Callback on_done) override {
+    if (!is_closed())
+      get_record_repair().get_range_replicator().replicate_file(file, std::move(on_done));
+  }
   void release_in_background(std::shared_ptr<const void> object) override {
     context_.snapshots.release_in_background(std::move(object));
   }

@@ -63,7 +63,7 @@ bool RemovalCheck::verify_records(const format::Member& member) {
   if (records == nullptr) return true;
   MemberState& state = members_[{member.node, member.incarnation}];
   state.verified_offset = std::max(state.verified_offset, records->get_retained_start());
-  if (state.verified_offset >= end_offset_) return true;
+  if (state.verified_offset >= end_offset_ && !find_unverified_file(state)) return true;
   if (!std::exchange(state.is_reading, true)) {
     context_.limiter.acquire_permit(
         lifetime_.guard_callback([this, member](TransferLimiter::Permit permit) {
@@ -73,21 +73,42 @@ bool RemovalCheck::verify_records(const format::Member& member) {
   return false;
 }
 
+// A pass replaces the oldest files first, so the check starts with the newest.
+std::optional<format::RangeFile> RemovalCheck::find_unverified_file(
+    const MemberState& state) const {
+  std::vector<format::RangeFile> files =
+      replica_.get_machine().get_record_store()->get_range_store().list_files();
+  std::erase_if(files, [&](const auto& file) { return state.verified_files.contains(file); });
+  return files.empty() ? std::nullopt : std::optional(files.back());
+}
+
 void RemovalCheck::read_records(const format::Member& member, TransferLimiter::Permit permit) {
   MemberState& state = members_.at({member.node, member.incarnation});
+  if (const std::optional<format::RangeFile> file = find_unverified_file(state)) {
+    auto on_verified = [this, &state, node = member.node, file = *file,
+                        permit = std::move(permit)](const Result<>& result) {
+      if (result) state.verified_files.insert(file);
+      finish_read(state, node, result);
+    };
+    return verifier_.verify_range_file({member.node}, *file, std::move(on_verified));
+  }
   auto on_reply = [this, &state, node = member.node,
                    permit = std::move(permit)](const Result<vsr::RecordDigest>& reply) {
-    state.is_reading = false;
-    if (reply) {
-      state.verified_offset = std::max(state.verified_offset, reply->range.end);
-    } else if (!state.has_failed) {
-      log_warning("event=replica_removal_waiting group={} node={} reason={:?}",
-                  replica_.get_group(), node, reply.error().message);
-    }
-    state.has_failed = !reply;
+    finish_read(state, node, reply.map([&](const vsr::RecordDigest& digest) {
+      state.verified_offset = std::max(state.verified_offset, digest.range.end);
+    }));
   };
   verifier_.read_digest(member.node, {state.verified_offset, end_offset_}, kMaxBytesPerCall,
                         std::move(on_reply));
+}
+
+void RemovalCheck::finish_read(MemberState& state, NodeId node, const Result<>& result) {
+  state.is_reading = false;
+  if (!result && !state.has_failed) {
+    log_warning("event=replica_removal_waiting group={} node={} reason={:?}", replica_.get_group(),
+                node, result.error().message);
+  }
+  state.has_failed = !result;
 }
 
 }  // namespace vrlog::replica

@@ -1,4 +1,6 @@
 #pragma once
+#include <optional>
+#include <set>
 
 #include "replica/host/hosted_replica.h"
 
@@ -20,6 +22,7 @@ class RemovalCheck {
   struct MemberState {
     // The member's records below this offset are intact or expired.
     Offset verified_offset;
+    std::set<format::RangeFile> verified_files;
     bool is_reading = false;
     bool has_failed = false;
   };
@@ -29,7 +32,9 @@ class RemovalCheck {
   bool start_next_round();
   bool have_agreed_state(const std::vector<format::Member>& new_members) const;
   bool verify_records(const format::Member& member);
+  std::optional<format::RangeFile> find_unverified_file(const MemberState& state) const;
   void read_records(const format::Member& member, TransferLimiter::Permit permit);
+  void finish_read(MemberState& state, NodeId node, const Result<>& result);
 
   const ReplicaContext& context_;
   const HostedReplica& replica_;

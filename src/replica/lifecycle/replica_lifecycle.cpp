@@ -73,7 +73,7 @@ void ReplicaSet::start_replica(ReplicaSlot& slot) {
   running_groups_.insert(slot.replica->get_group());
   slot.follower->configure_replica(*slot.replica);
   const vsr::RecordStore* records = slot.replica->get_machine().get_record_store();
-  slot.avoids_leading = records != nullptr && records->find_damaged_range();
+  slot.avoids_leading = records != nullptr && records->has_damage();
   set_needs_repair(slot.replica->get_group(), slot.avoids_leading);
   slot.replica->send_event([&](vsr::Replica& protocol, MonotonicTime now) {
     protocol.start_protocol(now);

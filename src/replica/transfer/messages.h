@@ -4,6 +4,7 @@
 
 #include "format/failure_codes.h"
 #include "format/features.h"
+#include "format/range_file.h"
 #include "net/identity.h"
 #include "replica/history/log_lineage.h"
 #include "vsr/boot_state.h"
@@ -233,6 +234,81 @@ struct ReadDamagedRecords : ReadRecords {
   };
 };
 
+// See vsr::RangeStore::list_files.
+struct ListRangeFiles {
+  static constexpr FormatVersion kFirstVersion = format::RangeFile::kFirstVersion;
+
+  struct Reply {
+    static constexpr FormatVersion kFirstVersion = ListRangeFiles::kFirstVersion;
+
+    std::vector<format::RangeFile> files;
+
+    static void visit_fields(auto& self, auto& field) { field("files", self.files); }
+  };
+
+  static void visit_fields(auto& /*self*/, auto& /*field*/) {}
+};
+
+// See vsr::RangeStore::export_blocks.
+struct ReadRangeFile {
+  static constexpr FormatVersion kFirstVersion = format::RangeFile::kFirstVersion;
+
+  struct Reply {
+    static constexpr FormatVersion kFirstVersion = ReadRangeFile::kFirstVersion;
+
+    Buffer blocks;
+
+    static void visit_fields(auto& self, auto& field) { field("blocks", self.blocks); }
+  };
+
+  format::RangeFile file;
+  std::uint64_t position = 0;
+  std::uint32_t max_size = 0;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("file", self.file);
+    field("position", self.position);
+    field("max_size", self.max_size);
+  }
+};
+
+// Makes the replica copy a file that the primary has written, and reports whether it has. It fails
+// once after each failed copy.
+struct OfferRangeFile {
+  static constexpr FormatVersion kFirstVersion = format::RangeFile::kFirstVersion;
+
+  struct Reply {
+    static constexpr FormatVersion kFirstVersion = OfferRangeFile::kFirstVersion;
+
+    bool is_stored = false;
+
+    static void visit_fields(auto& self, auto& field) { field("is_stored", self.is_stored); }
+  };
+
+  format::RangeFile file;
+  NodeId donor;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("file", self.file);
+    field("donor", self.donor);
+  }
+};
+
+// Fails unless the replica reads file intact from its device, or has replaced or expired it.
+struct VerifyRangeFile {
+  static constexpr FormatVersion kFirstVersion = format::RangeFile::kFirstVersion;
+
+  struct Reply {
+    static constexpr FormatVersion kFirstVersion = VerifyRangeFile::kFirstVersion;
+
+    static void visit_fields(auto& /*self*/, auto& /*field*/) {}
+  };
+
+  format::RangeFile file;
+
+  static void visit_fields(auto& self, auto& field) { field("file", self.file); }
+};
+
 struct CallFailure {
   std::string message;
   ErrorCause code = ErrorCause::kNone;
@@ -251,11 +327,14 @@ inline CallFailure make_no_replica_failure() {
 
 using CallArguments =
     std::variant<ReadRecords, ReadSnapshot, DescribeReplica, ChecksumRecords, SalvageRecords,
-                 SealReplica, ExchangeLineages, ReadSnapshotPart, ReadDamagedRecords>;
+                 SealReplica, ExchangeLineages, ReadSnapshotPart, ReadDamagedRecords,
+                 ListRangeFiles, ReadRangeFile, OfferRangeFile, VerifyRangeFile>;
 using CallResult =
     std::variant<CallFailure, ReadRecords::Reply, ReadSnapshot::Reply, DescribeReplica::Reply,
                  ChecksumRecords::Reply, SalvageRecords::Reply, SealReplica::Reply,
-                 ExchangeLineages::Reply, ReadSnapshotPart::Reply, ReadDamagedRecords::Reply>;
+                 ExchangeLineages::Reply, ReadSnapshotPart::Reply, ReadDamagedRecords::Reply,
+                 ListRangeFiles::Reply, ReadRangeFile::Reply, OfferRangeFile::Reply,
+                 VerifyRangeFile::Reply>;
 using CallCallback = Function<void(CallResult)>;
 
 // Returns the lowest version from level on that has the alternative of call_or_result.

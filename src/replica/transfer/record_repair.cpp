@@ -29,14 +29,24 @@ RecordRepair::RecordRepair(ReplicaContext& context, const vsr::Replica& protocol
       fork_monitor_(fork_monitor),
       retry_timer_(context.loop.create_timer([this] { request_chunk(); })) {}
 
+RangeReplicator& RecordRepair::get_range_replicator() {
+  if (!range_replicator_) {
+    range_replicator_ =
+        std::make_unique<RangeReplicator>(context_, protocol_, records_.get_range_store());
+  }
+  return *range_replicator_;
+}
+
 void RecordRepair::review_damage() {
   if (!has_caught_up_ && is_caught_up(protocol_)) {
     has_caught_up_ = true;
     records_.require_retained_records();
   }
+  if (!records_.get_range_store().list_missing_files().empty())
+    get_range_replicator().review_files();
   if (!records_.find_damaged_range()) return stop_repair();
   report_damage();
-  if (is_running()) return;
+  if (lifetime_) return;
   lifetime_.emplace();
   member_index_ = failure_count_ = 0;
   round_number_ = 1;
@@ -53,7 +63,7 @@ bool RecordRepair::has_repairable_damage() const {
     const auto range = unrepairable_ranges_.lower_bound(damage->end);
     if (range == unrepairable_ranges_.end() || range->second > damage->start) return true;
   }
-  return false;
+  return range_replicator_ && range_replicator_->has_repairable_damage();
 }
 
 void RecordRepair::report_damage() {
@@ -65,7 +75,7 @@ void RecordRepair::report_damage() {
 void RecordRepair::stop_repair() {
   unrepairable_ranges_.clear();
   report_damage();
-  if (!is_running()) return;
+  if (!lifetime_) return;
   lifetime_.reset();
   retry_timer_->cancel_timer();
   permit_.reset();

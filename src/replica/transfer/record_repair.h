@@ -5,6 +5,7 @@
 
 #include "base/lifetime.h"
 #include "replica/history/fork_monitor.h"
+#include "replica/transfer/range_replicator.h"
 #include "vsr/replica.h"
 
 namespace vrlog::replica {
@@ -19,7 +20,9 @@ class RecordRepair {
 
   // Starts repairing if the store reports damage, and stops if it reports none.
   void review_damage();
-  bool is_running() const { return lifetime_.has_value(); }
+  bool is_running() const { return lifetime_ || records_.has_damage(); }
+  // The first call creates it.
+  RangeReplicator& get_range_replicator();
 
  private:
   bool has_repairable_damage() const;
@@ -44,6 +47,7 @@ class RecordRepair {
   const vsr::Replica& protocol_;
   vsr::RecordStore& records_;
   ForkMonitor& fork_monitor_;
+  std::unique_ptr<RangeReplicator> range_replicator_;
   // The member whose history this repair has verified, until a call to it fails.
   NodeId verified_donor_;
   // The verified members that have reported damage for the current range.

@@ -21,6 +21,8 @@ bool is_refused_after_fork(const CallArguments& arguments) {
          std::holds_alternative<ReadDamagedRecords>(arguments) ||
          std::holds_alternative<ReadSnapshot>(arguments) ||
          std::holds_alternative<ReadSnapshotPart>(arguments) ||
+         std::holds_alternative<ListRangeFiles>(arguments) ||
+         std::holds_alternative<OfferRangeFile>(arguments) ||
          std::holds_alternative<DescribeReplica>(arguments);
 }
 
@@ -131,6 +133,37 @@ void answer_call(HostedReplica& replica, const ExchangeLineages& call, CallCallb
   on_done(ExchangeLineages::Reply{std::move(lineage)});
 }
 
+vsr::RangeStore& get_range_store(HostedReplica& replica) {
+  return replica.get_machine().get_record_store()->get_range_store();
+}
+
+void answer_call(HostedReplica& replica, const ListRangeFiles& /*call*/, CallCallback on_done) {
+  on_done(ListRangeFiles::Reply{get_range_store(replica).list_files()});
+}
+
+void answer_call(HostedReplica& replica, const ReadRangeFile& call, CallCallback on_done) {
+  get_range_store(replica).export_blocks(
+      call.file, call.position, std::min<std::size_t>(call.max_size, kMaxChunkSize),
+      [on_done = std::move(on_done)](Result<Buffer> blocks) mutable {
+        if (!blocks) return on_done(make_call_failure(blocks.error()));
+        on_done(ReadRangeFile::Reply{*std::move(blocks)});
+      });
+}
+
+void answer_call(HostedReplica& replica, const OfferRangeFile& call, CallCallback on_done) {
+  on_done(to_call_result(replica.get_record_repair().get_range_replicator().handle_offer(call)));
+}
+
+void answer_call(HostedReplica& replica, const VerifyRangeFile& call, CallCallback on_done) {
+  vsr::RangeStore& store = get_range_store(replica);
+  store.verify_file(call.file,
+                    [&store, call, on_done = std::move(on_done)](const Result<>& result) mutable {
+                      if (!result && !store.is_obsolete(call.file))
+                        return on_done(make_call_failure(result.error()));
+                      on_done(VerifyRangeFile::Reply{});
+                    });
+}
+
 void answer_call(HostedReplica& replica, const SalvageRecords& call, CallCallback on_done) {
   salvage_records(replica, call.start, std::move(on_done));
 }
@@ -146,6 +179,10 @@ void serve_call(HostedReplica& replica, const CallArguments& arguments, CallCall
                              std::holds_alternative<ReadDamagedRecords>(arguments) ||
                              std::holds_alternative<ChecksumRecords>(arguments) ||
                              std::holds_alternative<SalvageRecords>(arguments) ||
+                             std::holds_alternative<ListRangeFiles>(arguments) ||
+                             std::holds_alternative<ReadRangeFile>(arguments) ||
+                             std::holds_alternative<OfferRangeFile>(arguments) ||
+                             std::holds_alternative<VerifyRangeFile>(arguments) ||
                              std::holds_alternative<SealReplica>(arguments);
   if (needs_records && replica.get_machine().get_record_store() == nullptr) {
     on_done(CallFailure{"the group stores no records"});

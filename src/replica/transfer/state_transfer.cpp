@@ -87,6 +87,11 @@ void StateTransfer::import_chunk(ReadRecords::Reply reply) {
   if (!std::exchange(are_stored_records_verified_, true) && stored.start < stored.end) {
     return verify_stored_records(reply.stored.end);
   }
+  // The records below the donor's start may be compacted, so its files must replace them first.
+  if (!snapshot_ && reply.stored.start > range_end_) {
+    range_end_ = reply.stored.start;
+    return copy_range_files([this, reply] { import_chunk(reply); });
+  }
   const vsr::OffsetRange range = reply.chunk.range;
   if (!snapshot_) records_->discard_records(reply.stored.start);
   const Offset stored_end = records_->get_stored_range().end;
@@ -125,6 +130,12 @@ void StateTransfer::import_chunk(ReadRecords::Reply reply) {
                          }));
 }
 
+void StateTransfer::copy_range_files(const std::function<void()>& step) {
+  permit_.reset();
+  range_copier_.emplace(context_, select_limiter(), group_, records_->get_range_store());
+  range_copier_->copy_all_files(donor_, make_step<void>(step));
+}
+
 // A boot that replays an entry, or restores carried records, discards all records behind them.
 void StateTransfer::checkpoint_applied_state() {
   if (std::exchange(is_checkpoint_requested_, true)) return;
@@ -147,7 +158,11 @@ void StateTransfer::read_snapshot(std::uint64_t snapshot_id) {
 void StateTransfer::add_snapshot_part(Result<ReadSnapshotPart::Reply> reply) {
   auto accept_snapshot = make_step<ReplicaSnapshot>([this](ReplicaSnapshot snapshot) {
     snapshot_ = std::move(snapshot);
-    continue_after_snapshot();
+    // A replica that votes without these files would count toward a majority that lacks them.
+    if (records_ == nullptr ||
+        !has_feature(snapshot_->protocol_state.format_version, Feature::kCompaction))
+      return continue_after_snapshot();
+    copy_range_files([this] { continue_after_snapshot(); });
   });
   if (!reply && reply.error().code == ErrorCode::kUnsupportedVersion) {
     return context_.caller.call_replica(donor_, group_, ReadSnapshot{}, std::move(accept_snapshot));

@@ -1,7 +1,9 @@
 #pragma once
+#include <functional>
 
 #include "base/lifetime.h"
 #include "replica/replica_context.h"
+#include "replica/transfer/range_copier.h"
 
 namespace vrlog::replica {
 
@@ -30,6 +32,8 @@ class StateTransfer {
   TransferLimiter& select_limiter() const;
   void read_chunk();
   void import_chunk(ReadRecords::Reply reply);
+  // Copies the donor's compacted records, and then runs step.
+  void copy_range_files(const std::function<void()>& step);
   void checkpoint_applied_state();
   void read_snapshot(std::uint64_t snapshot_id = 0);
   void add_snapshot_part(Result<ReadSnapshotPart::Reply> reply);
@@ -60,6 +64,9 @@ class StateTransfer {
   // The donor's end when the transfer began. Later records are not throttled, so the transfer
   // finishes at any append rate.
   std::optional<Offset> throttled_end_;
+  std::optional<RangeCopier> range_copier_;
+  // The start of the donor's records when its range files were last copied.
+  Offset range_end_;
   // The parts of the snapshot's machine_state that have arrived.
   BufferBuilder machine_state_;
   std::optional<ReplicaSnapshot> snapshot_;

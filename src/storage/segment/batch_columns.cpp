@@ -41,7 +41,7 @@ Columns ColumnEncoder::get_columns() const {
   while (output.size() < end_size) {
     const Bytes batch = compact::read_batch(
         output, [&](Column column) -> VarintReader& { return readers[column]; }, context, start);
-    if (!starts_with_batch(batch)) return std::nullopt;
+    if (!starts_with_batch(batch) && !is_filler(batch)) return std::nullopt;
     context.advance_past(BatchView(batch));
     start = BatchView(batch).get_end_offset();
   }

@@ -98,6 +98,13 @@ inline bool starts_with_batch(Bytes bytes) {
          BatchView(bytes).get_record_count() > 0 && BatchView(bytes).get_offset_count() > 0;
 }
 
+// Returns whether bytes are a header that takes offsets and has no record. Only the blocks of a
+// range file hold one.
+inline bool is_filler(Bytes bytes) {
+  return bytes.size() == kBatchHeaderSize && BatchView(bytes).get_record_count() == 0 &&
+         BatchView(bytes).get_offset_count() > 0;
+}
+
 // Hot paths call starts_with_batch instead: GCC copies the optional through the stack.
 inline std::optional<BatchView> parse_batch(Bytes bytes) {
   return starts_with_batch(bytes) ? std::optional(BatchView(bytes)) : std::nullopt;

@@ -118,10 +118,10 @@ std::vector<LocatedBlock> locate_blocks(Bytes blocks, std::uint64_t position) {
   return located;
 }
 
-Result<BlockScanner> BlockScanner::open_file(io::Disk& disk, const SegmentName& name) {
+Result<BlockScanner> BlockScanner::open_file(io::Disk& disk, std::string path, GroupId group) {
   BlockScanner scanner;
-  scanner.group_ = name.group;
-  scanner.path_ = name.get_data_path();
+  scanner.group_ = group;
+  scanner.path_ = std::move(path);
   auto file = disk.open_file(scanner.path_, {.should_read_ahead = false});
   if (!file && file.error().code == ErrorCode::kNotFound) return scanner;
   scanner.file_ = TRY(std::move(file));

@@ -41,7 +41,10 @@ std::vector<LocatedBlock> locate_blocks(Bytes blocks, std::uint64_t position = 0
 class BlockScanner {
  public:
   // A missing file is empty.
-  static Result<BlockScanner> open_file(io::Disk& disk, const SegmentName& name);
+  static Result<BlockScanner> open_file(io::Disk& disk, std::string path, GroupId group);
+  static Result<BlockScanner> open_file(io::Disk& disk, const SegmentName& name) {
+    return open_file(disk, name.get_data_path(), name.group);
+  }
 
   std::optional<LocatedBlock> read_block(std::uint64_t position);
   // Returns the first block from cursor.position that has offsets in [cursor.offset, limit).

@@ -7,6 +7,7 @@
 
 #include "base/permit_pool.h"
 #include "io/event_loop.h"
+#include "storage/segment/permit_queue.h"
 #include "storage/segment/read_scheduler.h"
 
 namespace vrlog::storage {
@@ -42,6 +43,10 @@ struct SegmentOptions {
   std::size_t overload_compression_count = 1;
   // The rewrite of a segment with deferred blocks leaves this many bytes of the disk available.
   std::uint64_t reserved_disk_size = 0;
+  // A shard compacts one partition at a time. The keys that exceed this memory go to a file.
+  std::size_t compaction_memory_size = std::size_t{64} << 20U;
+  // The size of the batches in a range file, and so the free space that a compaction needs.
+  std::size_t range_file_size = std::size_t{32} << 20U;
 };
 
 struct SegmentStatistics {
@@ -54,6 +59,11 @@ struct SegmentStatistics {
   std::uint64_t damaged_range_count = 0;
   std::uint64_t repaired_bytes = 0;
   std::uint64_t deleted_segment_count = 0;
+  std::uint64_t compaction_pass_count = 0;
+  std::uint64_t compaction_failure_count = 0;
+  // The batches that passes have examined, and those that they have removed.
+  std::uint64_t compaction_input_bytes = 0;
+  std::uint64_t compaction_removed_bytes = 0;
 };
 
 using AutoUnlinkHook =
@@ -134,6 +144,8 @@ class SegmentCache {
 
   // The remaining functions are for the segment logs.
   ReadScheduler& get_read_scheduler() { return read_scheduler_; }
+  // Each compaction pass holds its one permit.
+  PermitQueue& get_compaction_queue() { return compaction_queue_; }
   void report_write(std::size_t size);
   void report_no_space(const Error& error) {
     if (on_no_space_) on_no_space_(error);
@@ -181,6 +193,7 @@ class SegmentCache {
   Function<void(const Error&)> on_no_space_;
   SegmentStatistics statistics_;
   ReadScheduler read_scheduler_{loop_};
+  PermitQueue compaction_queue_{loop_};
   MemoryAccount unwritten_;
   MemoryAccount written_;
   MemoryAccount read_ahead_;
