@@ -35,7 +35,6 @@ struct Context {
   LeaderEpoch get_visible_epoch(LeaderEpoch epoch) const {
     return std::max(epoch, config.min_record_epoch);
   }
-  Offset get_stable_offset() const { return state.log.end_offset; }
   LogTime get_log_time() const {
     return LogTime{(clock.get_monotonic_time() - log_time_origin) / 1ms};
   }

@@ -11,6 +11,7 @@
 #include "partition/retention.h"
 #include "partition/snapshot.h"
 #include "partition/span_cutter.h"
+#include "partition/transaction_handler.h"
 #include "vsr/protocol_entry.h"
 
 namespace vrlog::partition {
@@ -144,6 +145,8 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     if (version < DeleteRecordsCommand::kFirstVersion && delete_handler_.has_proposals()) {
       return "a DeleteRecords request that is in progress; try again";
     }
+    if (std::string blocker = transaction_handler_.find_revert_blocker(version); !blocker.empty())
+      return blocker;
     if (version < CompactCommand::kFirstVersion && compactor_.has_proposals())
       return "a compaction that is in progress; try again";
     return log_.find_revert_blocker(version);
@@ -160,6 +163,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
 
   void stop_leading() override {
     append_handler_.stop_leading();
+    transaction_handler_.stop_leading();
     fetch_handler_.stop_leading();
     offset_handler_.stop_leading();
     delete_handler_.stop_leading();
@@ -171,6 +175,14 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     switch (static_cast<Operation>(request.operation)) {
       case Operation::kAppend:
         return append_handler_.handle_append(request, std::move(responder));
+      case Operation::kTransactionalAppend:
+        return transaction_handler_.handle_append(request, std::move(responder));
+      case Operation::kUpdateTransaction:
+        return dispatch_request<UpdateTransactionRequest>(transaction_handler_, request,
+                                                          std::move(responder));
+      case Operation::kDescribeProducers:
+        return dispatch_request<DescribeProducersRequest>(transaction_handler_, request,
+                                                          std::move(responder));
       case Operation::kFetch:
         return dispatch_request<FetchRequest>(fetch_handler_, request, std::move(responder));
       case Operation::kCancelFetch:
@@ -193,6 +205,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
   }
 
   void flush_requests() override {
+    transaction_handler_.flush_updates();
     append_handler_.flush_appends();
     offset_handler_.flush_queries();
   }
@@ -253,7 +266,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
   void dispatch_request(auto& handler, const vsr::Request& request, Responder responder) const {
     const Result<Body> body = format::decode_value<Body>(request.body, request.version);
     if (!body) return responder.send_reply(typename Body::Reply{.status = Status::kInvalidRequest});
-    if (context_.config.is_deleted)
+    if (context_.config.is_deleted && !std::same_as<Body, UpdateTransactionRequest>)
       return responder.send_reply(typename Body::Reply{.status = Status::kRetry});
     handler.handle_request(*body, std::move(responder));
   }
@@ -317,6 +330,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
   LogState& log_ = context_.state.log;
   storage::SegmentLog& segments_ = context_.segments;
   AppendHandler append_handler_{context_};
+  TransactionHandler transaction_handler_{context_, append_handler_};
   FetchHandler fetch_handler_{context_};
   OffsetHandler offset_handler_{context_};
   DeleteHandler delete_handler_{context_};

@@ -61,6 +61,7 @@ Result<> LogState::advance_start(Offset start) {
   if (start > start_offset) partial_deletion.reset();
   start_offset = std::max(start_offset, start);
   drop_delayed_deletions(*this, start_offset);
+  transactions.trim_ranges(start_offset);
   layouts.erase(layouts.begin(), find_start_of(layouts, start_offset));
   epochs.erase(epochs.begin(), find_start_of(epochs, start_offset));
   std::erase_if(spans, [&](const RetentionSpan& span) { return span.end_offset <= start_offset; });
@@ -108,6 +109,7 @@ void PartitionState::start_epoch(LeaderEpoch epoch) {
 void PartitionState::select_format(FormatVersion version) {
   log.origins.select_format(version);
   producers.select_format(version);
+  if (version < kTransactionVersion) log.transactions = {};
   if (!has_feature(version, Feature::kCompaction)) log.compaction = {};
   storage::SegmentLayout layout = storage::kSegmentLayout1;
   if (has_feature(version, Feature::kCompactLayout)) layout = storage::kCompactLayout;
@@ -132,6 +134,8 @@ Result<> PartitionState::apply_command(const AppendCommand& command) {
       return make_error(ErrorCode::kCorruption, "append command has no batch at end_offset={}",
                         log.end_offset);
     }
+    if (batch.is_transactional()) [[unlikely]]
+      TRY(log.transactions.apply_batch(batch, log.log_time));
     log.end_offset = batch.get_end_offset();
     if (batch.get_record_count() < batch.get_offset_count())
       log.compaction.sparse_end = log.end_offset;
@@ -187,6 +191,11 @@ Result<> PartitionState::apply_command(const SkipOffsetsCommand& command) {
   return log.advance_start(command.offset);
 }
 
+Result<> PartitionState::apply_command(const TransactionCommand& command) {
+  log.transactions.apply_command(command);
+  return {};
+}
+
 Result<> PartitionState::apply_command(const CompactCommand& command) {
   if (command.revision != log.compaction.revision + 1) return {};
   if (command.start > log.get_segment_start() || command.start >= command.end ||
@@ -198,6 +207,7 @@ Result<> PartitionState::apply_command(const CompactCommand& command) {
   log.log_time = command.log_time;
   log.compaction.replace_ranges(command);
   log.compaction.remove_ranges_below(log.start_offset);
+  log.transactions.trim_ranges(log.get_segment_start());
   for (const auto& [offset, size] : command.reductions) {
     const auto span = std::ranges::upper_bound(log.spans, offset, {}, &RetentionSpan::end_offset);
     if (offset >= log.start_offset && span != log.spans.end())

@@ -6,6 +6,7 @@
 #include "partition/expired_producers.h"
 #include "partition/origin_table.h"
 #include "partition/producer_table.h"
+#include "partition/transaction_table.h"
 #include "storage/segment/segment_file.h"
 
 namespace vrlog::partition {
@@ -75,6 +76,8 @@ struct LogState {
   ExpiredProducers expired_producers;
   // Empty below vsr::Origin::kFirstVersion.
   OriginTable origins;
+  // Empty below kTransactionVersion.
+  TransactionTable transactions;
   CompactionState compaction;
 
   // The first offset that clients may read.
@@ -86,8 +89,14 @@ struct LogState {
   Offset get_restorable_offset() const {
     return partial_deletion ? partial_deletion->offset : start_offset;
   }
+  // Kafka's last stable offset: a read_committed client reads only below it.
+  Offset get_stable_offset() const {
+    return std::max(transactions.get_stable_offset(end_offset), get_low_watermark());
+  }
   // The first offset that the segments retain. The records below it are compacted or expired.
   Offset get_segment_start() const { return std::max(start_offset, compaction.end_offset); }
+  // Every transaction with a record below it has ended, also among the hidden records.
+  Offset get_decided_end() const { return transactions.get_stable_offset(end_offset); }
   LeaderEpoch get_leader_epoch() const { return epochs.back().epoch; }
   LeaderEpoch find_epoch_of_offset(Offset offset) const;
   std::pair<storage::SegmentLayout, Offset> find_layout_and_end(Offset offset) const;
@@ -111,6 +120,7 @@ struct LogState {
     field("delayed_deletions", self.delayed_deletions, {.min = HideRecordsCommand::kFirstVersion});
     field("expired_producers", self.expired_producers, {.min = ExpiredProducers::kFirstVersion});
     field("origins", self.origins, {.min = vsr::Origin::kFirstVersion});
+    field("transactions", self.transactions, Feature::kTransactions);
     field("compaction", self.compaction, Feature::kCompaction);
   }
 };
@@ -130,6 +140,7 @@ struct PartitionState {
   Result<> apply_command(const HideRecordsCommand& command);
   Result<> apply_command(const UndeleteRecordsCommand& command);
   Result<> apply_command(const SkipOffsetsCommand& command);
+  Result<> apply_command(const TransactionCommand& command);
   Result<> apply_command(const CompactCommand& command);
 };
 

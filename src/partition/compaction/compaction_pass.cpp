@@ -58,7 +58,7 @@ void CompactionPass::finish_pass(Result<> result) {
 // by receiving the batch that ends there.
 void CompactionPass::find_rewrite_end() {
   if (scan_end_ <= log_.get_segment_start()) return create_worker(log_.get_segment_start());
-  if (scan_end_ < context_.get_stable_offset()) return create_worker(scan_end_);
+  if (scan_end_ < log_.get_decided_end()) return create_worker(scan_end_);
   context_.records.read_batch(scan_end_ - 1, make_step<Buffer>([this](const Buffer& batch) {
                                 create_worker(BatchView(batch).get_base_offset());
                               }));
@@ -66,15 +66,18 @@ void CompactionPass::find_rewrite_end() {
 
 PassPlan CompactionPass::make_plan(Offset rewrite_end) const {
   const CompactionPolicy& policy = context_.config.compaction.value();
-  PassPlan plan{.group = context_.group,
-                .ranges = log_.compaction.ranges,
-                .segment_start = log_.get_segment_start(),
-                .rewrite_end = rewrite_end,
-                .scan_end = std::max(scan_end_, rewrite_end),
-                .tombstone_end = log_.compaction.find_end_at_time(context_.get_log_time() -
-                                                                  policy.delete_retention_ms),
-                .is_invisible = [](BatchView /*batch*/) { return false; },
-                .range_file_size = context_.cache.get_options().range_file_size};
+  PassPlan plan{
+      .group = context_.group,
+      .ranges = log_.compaction.ranges,
+      .segment_start = log_.get_segment_start(),
+      .rewrite_end = rewrite_end,
+      .scan_end = std::max(scan_end_, rewrite_end),
+      .tombstone_end =
+          log_.compaction.find_end_at_time(context_.get_log_time() - policy.delete_retention_ms),
+      .is_invisible =
+          [aborted_ranges = log_.transactions.list_aborted_ranges(log_.start_offset, scan_end_)](
+              BatchView batch) { return batch.is_marker() || is_aborted(batch, aborted_ranges); },
+      .range_file_size = context_.cache.get_options().range_file_size};
   for (const RetentionSpan& span : log_.spans) plan.span_ends.push_back(span.end_offset);
   return plan;
 }

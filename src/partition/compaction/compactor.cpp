@@ -70,9 +70,8 @@ void Compactor::review_log() {
   if (!is_enabled() || !context_.host.has_current_settings() || context_.ranges.has_missing_file())
     return schedule_review(5 * kReviewInterval);
   const LogTime now = context_.get_log_time();
-  const PassSchedule schedule =
-      schedule_pass(log_, context_.config, std::max(examined_end_, log_.compaction.examined_end),
-                    context_.get_stable_offset(), now);
+  const PassSchedule schedule = schedule_pass(
+      log_, context_.config, std::max(examined_end_, log_.compaction.examined_end), now);
   const auto get_delay = [&](std::optional<LogTime> time, MonotonicTime min_time) -> Duration {
     const Duration delay =
         std::clamp<std::int64_t>(time ? *time - now : INT64_MAX, 0, kMaxReviewDelayMs) * 1ms;
@@ -94,8 +93,7 @@ void Compactor::start_pass(Permit permit) {
   // The pass then frees all but the last batches of the present segment.
   context_.should_start_segment = true;
   const Offset scan_end =
-      find_compactable_end(log_, context_.config.compaction.value(), context_.get_stable_offset(),
-                           context_.get_log_time());
+      find_compactable_end(log_, context_.config.compaction.value(), context_.get_log_time());
   const auto commit = [this](CompactCommand command, CompactionPass::Callback on_done) {
     waiting_command_.emplace(std::move(command), std::move(on_done));
     handle_tick();

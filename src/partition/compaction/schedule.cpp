@@ -15,31 +15,30 @@ LogTime add_duration(LogTime time, std::int64_t duration_ms) {
 
 }  // namespace
 
-Offset find_compactable_end(const LogState& log, const CompactionPolicy& policy, Offset stable_end,
-                            LogTime now) {
+Offset find_compactable_end(const LogState& log, const CompactionPolicy& policy, LogTime now) {
   Offset end = log.start_offset;
   for (const RetentionSpan& span : log.spans) {
     if (now - span.last_time < policy.min_lag_ms) break;
     end = span.end_offset;
   }
-  return std::min(end, stable_end);
+  return std::min(end, log.get_decided_end());
 }
 
 PassSchedule schedule_pass(const LogState& log, const TopicConfig& config, Offset examined_end,
-                           Offset stable_end, LogTime now) {
+                           LogTime now) {
   const CompactionPolicy& policy = config.compaction.value();
   PassSchedule schedule;
   if (const std::optional<LogTime> time = log.compaction.find_oldest_tombstone_time())
     schedule.tombstone_time = add_duration(*time, policy.delete_retention_ms);
 
-  const Offset end = find_compactable_end(log, policy, stable_end, now);
+  const Offset end = find_compactable_end(log, policy, now);
   std::uint64_t dirty_size = 0;
   std::optional<LogTime> first_time;
   Offset position = std::max(examined_end, log.start_offset);
   for (const RetentionSpan& span : log.spans) {
     if (span.end_offset <= position) continue;
     if (position >= end) {
-      if (position < stable_end)
+      if (position < log.get_decided_end())
         schedule.review_time = add_duration(span.last_time, policy.min_lag_ms);
       break;
     }

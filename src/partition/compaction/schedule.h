@@ -9,9 +9,8 @@
 
 namespace vrlog::partition {
 
-// Returns the offset below which records may replace earlier ones at now. It is at most stable_end.
-Offset find_compactable_end(const LogState& log, const CompactionPolicy& policy, Offset stable_end,
-                            LogTime now);
+// Returns the offset below which records may replace earlier ones at now.
+Offset find_compactable_end(const LogState& log, const CompactionPolicy& policy, LogTime now);
 
 struct PassSchedule {
   // When the uncompacted records, and when a tombstone, next call for a pass.
@@ -23,6 +22,6 @@ struct PassSchedule {
 
 // config has a compaction policy. Earlier passes have read the records below examined_end.
 PassSchedule schedule_pass(const LogState& log, const TopicConfig& config, Offset examined_end,
-                           Offset stable_end, LogTime now);
+                           LogTime now);
 
 }  // namespace vrlog::partition
