@@ -26,12 +26,30 @@ def measure_latency(experiment: Experiment) -> None:
         experiment.record_value(f"p{percentile} / roofline",
                                 latency_ms / experiment.roofline.get_latency_ms(percentile),
                                 ("<=", max_ratio))
-    experiment.record_value("consumer p99 - append p99, ms",
-                            load.get_latency_ms(99, "delivery_latency") - load.get_latency_ms(),
-                            ("<=", 1))
+    experiment.record_value("consumer p99 / append p99",
+                            load.get_latency_ms(99, "delivery_latency") / load.get_latency_ms(),
+                            ("<=", 1.1))
     experiment.record_value("CPU per append, us", load.busy_core_count / load.rate * 1e6,
                             ("<=", 150))
     experiment.record_value("generator lateness p99, ms", load.get_latency_ms(99, "lateness"))
+
+
+def measure_fan_out(experiment: Experiment) -> None:
+    """Append latency at 7,500 appends/s while 1, 10 and 100 consumers tail every partition."""
+    append_p99_ms = {}
+    with experiment.start_cluster() as cluster:
+        for count in (1, 10, 100):
+            load = experiment.run_load(cluster, **{**FLEET_LOAD, "consumers": count,
+                                                   "consumer_threads": 1 if count == 1 else 3})
+            append_p99_ms[count] = load.get_latency_ms()
+            experiment.record_value(f"{count}: p50, ms", load.get_latency_ms(50))
+            experiment.record_value(f"{count}: p99, ms", append_p99_ms[count])
+            experiment.record_value(f"{count}: consumer p99, ms",
+                                    load.get_latency_ms(99, "delivery_latency"))
+            experiment.record_value(f"{count}: busy cores", load.busy_core_count)
+        experiment.record_value("peak resident MiB", cluster.read_peak_resident_mib())
+    experiment.record_value("p99 with 100 / p99 with 1", append_p99_ms[100] / append_p99_ms[1],
+                            ("<=", 1.5))
 
 
 def measure_batches(experiment: Experiment) -> None:

@@ -29,6 +29,7 @@ CASES = {
     "one-partition": Case(request_cases.measure_one_partition),
     "four-cores": Case(request_cases.measure_four_cores),
     "all-cores": Case(request_cases.measure_all_cores),
+    "fan-out": Case(cases.measure_fan_out),
     "shards": Case(cases.measure_shards),
     "replay": Case(cases.measure_replay),
     "rebuild": Case(cases.measure_rebuild),

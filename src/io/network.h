@@ -73,6 +73,8 @@ class Stream {
 
   // Resuming passes any unconsumed input to the handler again, even if nothing more arrives.
   virtual void set_input_paused(bool is_paused) = 0;
+  // The next read from the socket may be delayed by up to 10 ms while many streams ask for this.
+  virtual void pace_next_read() {}
 
   // Whether the peer's close or reset has reached this machine, even behind unread input. It costs
   // a system call.

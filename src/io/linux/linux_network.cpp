@@ -224,6 +224,11 @@ void LinuxNetwork::flush_large_senders(std::size_t max_count) {
   client_send_budget_ = kClientSendBudget;
 }
 
+void LinuxNetwork::resume_paced_read(EventTarget::Token token) {
+  if (EventTarget* target = poller_.find_target(token))
+    static_cast<LinuxStream*>(target)->resume_paced_read();
+}
+
 bool LinuxNetwork::has_work() const {
   return peers_.has_work() || clients_.has_work() || !large_senders_.empty();
 }

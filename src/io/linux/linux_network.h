@@ -7,6 +7,7 @@
 #include "io/linux/handshake_limiter.h"
 #include "io/linux/host_resolver.h"
 #include "io/linux/poller.h"
+#include "io/linux/read_pacer.h"
 #include "io/linux/worker_pool.h"
 
 namespace vrlog::io {
@@ -85,6 +86,7 @@ class LinuxNetwork final : public Network {
   std::size_t run_ready_streams(WorkLists& lists, std::size_t max_count);
   void run_first_streams(ReadyQueue& queue, std::size_t count);
   void flush_large_senders(std::size_t max_count);
+  void resume_paced_read(EventTarget::Token token);
 
   EventLoop& loop_;
   Poller& poller_;
@@ -92,6 +94,7 @@ class LinuxNetwork final : public Network {
   LoopOptions options_;
   HandshakeLimiter peer_handshakes_{loop_, kMaxPeerHandshakeCount};
   HandshakeLimiter client_handshakes_{loop_, options_.max_client_handshake_count};
+  ReadPacer read_pacer_{loop_, [this](EventTarget::Token token) { resume_paced_read(token); }};
   WorkLists peers_;
   WorkLists clients_;
   // Client streams that could send more. They take turns within client_send_budget_.

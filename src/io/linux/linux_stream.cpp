@@ -266,7 +266,14 @@ void LinuxStream::run_callbacks() {
     return record_failure(make_close_error(remote_address_).value());
   }
   if (is_paused_ || handshake_step_ == HandshakeStep::kRunning) return;
-  if (is_readable_ || should_repeat_input_) read_input();
+  if (is_readable_ && pacing_ == Pacing::kRequested)
+    pacing_ = network_.read_pacer_.admit_read(get_token()) ? Pacing::kNone : Pacing::kDelayed;
+  if (pacing_ != Pacing::kDelayed && (is_readable_ || should_repeat_input_)) read_input();
+}
+
+void LinuxStream::resume_paced_read() {
+  pacing_ = Pacing::kNone;
+  mark_ready();
 }
 
 void LinuxStream::read_input() {

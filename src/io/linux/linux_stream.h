@@ -24,6 +24,7 @@ class LinuxStream final : public Stream, public EventTarget, private HandshakeLi
   std::size_t measure_undelivered_size() const override;
   bool poll_writable() override;
   void set_input_paused(bool is_paused) override;
+  void pace_next_read() override { pacing_ = Pacing::kRequested; }
   bool has_peer_closed() const override;
   bool has_unread_input() const override;
   bool is_resolving() const override { return resolution_timer_ != nullptr; }
@@ -36,6 +37,7 @@ class LinuxStream final : public Stream, public EventTarget, private HandshakeLi
   void handle_events(std::uint32_t events) override;
   // Reads once, and reports whatever is due to the handler, which may destroy the stream.
   void run_callbacks();
+  void resume_paced_read();
   // Sends the queued output, or as much of it as one iteration allows.
   void flush_iteration_output();
   // Sends one turn's share of a client's output. The stream is not among the large senders.
@@ -47,6 +49,7 @@ class LinuxStream final : public Stream, public EventTarget, private HandshakeLi
   enum class State : std::uint8_t { kConnecting, kOpen, kFailed, kClosed };
   // kRunning: the TLS handshake waits for a slot, or a worker processes its input. The stream reads
   // nothing meanwhile.
+  enum class Pacing : std::uint8_t { kNone, kRequested, kDelayed };
   enum class HandshakeStep : std::uint8_t { kNone, kRunning, kDone };
 
   // Output of this iteration: buffer, or if that is empty, a range of the shared write buffer.
@@ -91,6 +94,7 @@ class LinuxStream final : public Stream, public EventTarget, private HandshakeLi
   LinuxNetwork& network_;
   StreamHandler& handler_;
   State state_ = State::kConnecting;
+  Pacing pacing_ = Pacing::kNone;
   HandshakeStep handshake_step_ = HandshakeStep::kNone;
   // The handshake has sent a message, so a server has done its public-key operations.
   bool has_sent_handshake_ = false;

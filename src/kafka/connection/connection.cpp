@@ -77,7 +77,7 @@ Connection::~Connection() {
 }
 
 FetchWaits& Connection::get_fetch_waits() {
-  if (!fetch_waits_) fetch_waits_ = std::make_unique<FetchWaits>(context_.router);
+  if (!fetch_waits_) fetch_waits_ = std::make_unique<FetchWaits>(context_.shared_tails);
   return *fetch_waits_;
 }
 

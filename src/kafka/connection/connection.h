@@ -59,6 +59,7 @@ class Connection final : public io::StreamHandler {
 
   io::Address get_remote_address() const { return stream_->get_remote_address(); }
   bool has_peer_closed() const { return stream_->has_peer_closed(); }
+  void pace_next_read() { stream_->pace_next_read(); }
   Session& get_session() { return session_; }
   // Returns a version that the coordinator partition had assigned before the current request began
   // to arrive, or the lowest version.

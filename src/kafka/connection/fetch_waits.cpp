@@ -16,10 +16,10 @@ void FetchWaits::start_wait(GroupId group, const partition::FetchRequest& reques
                    .wait_id = wait_id,
                    .listener_id = listener_id_,
                    .cursor_index = cursor_index};
-  router_.submit_request(group, partition::make_request(request),
-                         lifetime_.guard_callback([this, group, wait_id](vsr::Reply reply) {
-                           handle_reply(group, wait_id, std::move(reply));
-                         }));
+  tails_.submit_wait(group, request, offsets.leader_epoch,
+                     lifetime_.guard_callback([this, group, wait_id](vsr::Reply reply) {
+                       handle_reply(group, wait_id, std::move(reply));
+                     }));
 }
 
 std::optional<partition::FetchReply> FetchWaits::adopt_wait(GroupId group, Offset offset,

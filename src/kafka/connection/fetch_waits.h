@@ -4,6 +4,7 @@
 #include "io/event_loop.h"
 #include "kafka/connection/fetch_history.h"
 #include "kafka/connection/partition_map.h"
+#include "kafka/connection/shared_tails.h"
 #include "kafka/connection/validation_tracker.h"
 #include "partition/requests.h"
 
@@ -22,7 +23,7 @@ class FetchWaits {
     virtual void handle_wait_reply(std::size_t cursor_index, vsr::Reply reply) = 0;
   };
 
-  explicit FetchWaits(vsr::RequestRouter& router) : router_(router) {}
+  explicit FetchWaits(SharedTails& tails) : tails_(tails) {}
 
   // listener gets the replies to the waits that are started or adopted from now on.
   void set_listener(std::weak_ptr<Listener> listener);
@@ -57,7 +58,7 @@ class FetchWaits {
 
   void handle_reply(GroupId group, std::uint64_t wait_id, vsr::Reply reply);
 
-  vsr::RequestRouter& router_;
+  SharedTails& tails_;
   PartitionMap<Wait> waits_;
   std::weak_ptr<Listener> listener_;
   std::uint64_t listener_id_ = 0;

@@ -14,6 +14,7 @@
 #include "kafka/connection/frame_allocator.h"
 #include "kafka/connection/metadata_barrier.h"
 #include "kafka/connection/migration_policy.h"
+#include "kafka/connection/shared_tails.h"
 #include "kafka/protocol/produce.h"
 #include "kafka/security/password_checker.h"
 #include "kafka/security/restricted_resources.h"
@@ -133,6 +134,7 @@ class ServerContext {
   PasswordChecker password_checker{loop};
   DecoyVerifiers decoy_verifiers{loop, backend};
   FrameAllocator frame_allocator;
+  SharedTails shared_tails{loop, router};
   BulkScheduler bulk_scheduler{loop, *options.bulk_queue};
   // The declared sizes of the incomplete requests that may be read beyond options.input_budget.
   std::uint64_t reserved_input_size = 0;

@@ -92,6 +92,8 @@ class FetchOperation final : public FetchWaits::Listener,
     FetchPartitionResponse* result = nullptr;
     std::int64_t reserved_size = 0;
     bool is_query_pending = false;
+    // A size limit has left records out, so the client's throughput depends on its request rate.
+    bool has_backlog = false;
     // From the partition's latest successful reply.
     partition::FetchReply offsets;
     absl::InlinedVector<Buffer, 1> chunks;
@@ -204,10 +206,16 @@ class FetchOperation final : public FetchWaits::Listener,
         .max_size = static_cast<std::uint32_t>(max_size),
         .min_size = step == Step::kQuery && !is_long_poll() ? 0U : 1U,
         .wait_token = wait_token_};
+    auto on_reply = [self = shared_from_this(), &cursor, step](vsr::Reply reply) {
+      self->handle_reply(cursor, step, std::move(reply));
+    };
+    // A shared reply can have fewer records than the partition, and reserves no budget.
+    if (step == Step::kQuery && is_long_poll() && min_size_ == 1 &&
+        !context_.is_output_budget_low()) {
+      return context_.shared_tails.submit_query(cursor.group, request, std::move(on_reply));
+    }
     context_.router.submit_request(cursor.group, partition::make_request(request),
-                                   [self = shared_from_this(), &cursor, step](vsr::Reply reply) {
-                                     self->handle_reply(cursor, step, std::move(reply));
-                                   });
+                                   std::move(on_reply));
   }
 
   void handle_reply(Cursor& cursor, Step step, vsr::Reply reply) {
@@ -241,7 +249,7 @@ class FetchOperation final : public FetchWaits::Listener,
     const auto size = static_cast<std::int64_t>(reply.data.size());
     if (size > 0) history_->record_read(cursor.group, reply.data);
     const bool has_usable_records = size > 0 && size <= std::min(cursor.remaining_size, max_size_);
-    if (step == Step::kQuery || (step == Step::kWait && error == kNoError && !has_usable_records)) {
+    if (step != Step::kRead && error == kNoError && !has_usable_records) {
       (cursor.offset < body.end_offset ? readable_cursors_ : idle_cursors_).push_back(&cursor);
       return;
     }
@@ -314,6 +322,7 @@ class FetchOperation final : public FetchWaits::Listener,
       reserved_size_ += cursor.reserved_size;
       call_->set_output_reservation(record_size_ + reserved_size_);
       ++read_count_;
+      cursor.has_backlog = expected_size >= size;
       submit_fetch(cursor, Step::kRead, size);
       readable_cursors_.pop_back();
     }
@@ -422,6 +431,10 @@ class FetchOperation final : public FetchWaits::Listener,
       start_next_wait(cursor);
     }
     context_.statistics.fetched_byte_count += response_size;
+    if (is_long_poll() && response_size > 0 && response_size <= kMaxUnbudgetedSize &&
+        readable_cursors_.empty() && std::ranges::none_of(cursors_, &Cursor::has_backlog)) {
+      call_->get_connection().pace_next_read();
+    }
     if (session_) session_->reduce_response(response_);
     // Unanswered queries keep this object alive, so it must not keep the records.
     call_->send_response<FetchRequest>(std::exchange(response_, {}));
