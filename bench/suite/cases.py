@@ -64,6 +64,18 @@ def measure_batches(experiment: Experiment) -> None:
     experiment.record_value("p99, ms", load.get_latency_ms())
 
 
+def measure_core_counts(experiment: Experiment) -> None:
+    """500 records a request on one node with 2, 4 and 8 cores, without a consumer."""
+    rates = {}
+    for count in (2, 4, 8):
+        with experiment.start_cluster(cpus_per_node=count, node_count=1) as cluster:
+            load = experiment.run_load(cluster, consumers=0, drain_timeout="10m", **LARGE_BATCHES)
+        rates[count] = load.rate
+        experiment.record_value(f"{count} cores: appends/s", load.rate)
+        experiment.record_value(f"{count} cores: busy cores", load.busy_core_count)
+    experiment.record_value("8 cores / 2 cores", rates[8] / rates[2], (">=", 3.2))
+
+
 def measure_shards(experiment: Experiment) -> None:
     """Single-record capacity with 1, 2 and 4 shards and cores a node."""
     rates = {}

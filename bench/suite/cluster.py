@@ -128,7 +128,9 @@ class VrlogCluster(Cluster):
     def start_nodes(self) -> None:
         settings = dict(self.system.settings)
         uses_systemd = settings.pop("systemd", None) == "true"
-        self.run_dev(self.cpus, "up", "--base-port", self.base_port, "--nodes", len(self.node_ids),
+        # A new node chooses its shard count from its affinity.
+        cpus = self.cpus if self.get_data_directory(1).exists() else self.get_node_cpus(1)
+        self.run_dev(cpus, "up", "--base-port", self.base_port, "--nodes", len(self.node_ids),
                      *("--secure" if key == "secure" and self.is_secure else f"--set={key}={value}"
                        for key, value in settings.items()))
         if self.is_secure:
@@ -162,7 +164,7 @@ class VrlogCluster(Cluster):
 
     def create_topic(self, name: str, partition_count: int) -> None:
         self.run_admin("topic", "create", name, "--partitions", partition_count,
-                       "--replicas", len(NODE_IDS), "--timeout", "5m")
+                       "--replicas", min(len(self.node_ids), len(NODE_IDS)), "--timeout", "5m")
 
     def wipe_node(self, node_id: int) -> None:
         self.run_dev(self.generator_cpus, "stop", node_id)

@@ -30,6 +30,7 @@ CASES = {
     "four-cores": Case(request_cases.measure_four_cores),
     "all-cores": Case(request_cases.measure_all_cores),
     "fan-out": Case(cases.measure_fan_out),
+    "core-counts": Case(cases.measure_core_counts),
     "shards": Case(cases.measure_shards),
     "replay": Case(cases.measure_replay),
     "rebuild": Case(cases.measure_rebuild),

@@ -43,6 +43,10 @@ struct NodeOptions : replica::HostOptions {
   std::uint32_t frontend_count = 0;
   // The node adds frontends while all loops are saturated, up to one loop for each core.
   bool can_add_frontends = false;
+  // The buffers of more loops would not fit in memory.
+  std::size_t max_loop_count = SIZE_MAX;
+  // The count that a new node would choose on this machine.
+  std::uint32_t recommended_shard_count = 1;
 
   // How long a preferred primary must be caught up before it takes a group back.
   Duration primary_return_delay = 500ms;

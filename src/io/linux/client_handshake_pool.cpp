@@ -1,6 +1,6 @@
 #include "io/linux/client_handshake_pool.h"
 
-#include "io/linux/core_count.h"
+#include "io/linux/process_limits.h"
 
 namespace vrlog::io {
 namespace {

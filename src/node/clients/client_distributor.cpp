@@ -77,7 +77,7 @@ void ClientDistributor::sample_loads() {
 void ClientDistributor::refresh_core_count() {
   if (!options_.can_add_frontends || sample_time_ < core_count_expiry_) return;
   core_count_expiry_ = sample_time_ + kCoreCountLifetime;
-  core_count_ = loops_->get_core_count();
+  core_count_ = std::min(loops_->get_core_count(), options_.max_loop_count);
   balancer_.set_max_active_count(core_count_);
 }
 

@@ -78,7 +78,7 @@ std::vector<Setting> bind_process_settings(NodeConfig& config) {
        "Selects the defaults of the tuning settings. small fits hundreds of nodes on a machine."},
       {"shard_count", bind_integer(config.shard_count, 1, 256),
        "Event-loop threads that host replicas, each with its own WAL in each data directory. If it "
-       "is not set, a node keeps the count that it has."},
+       "is not set, a new node chooses it from its cores, memory and disks, and keeps it."},
       {"frontend_count", bind_frontend_count(config.options),
        "Further event-loop threads, which take client connections from saturated ones. auto adds "
        "them as the load requires, up to the cores that the CPU affinity and the cgroup allow."},

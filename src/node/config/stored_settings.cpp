@@ -1,6 +1,7 @@
 #include "node/config/stored_settings.h"
 
 #include "control/agent/metadata_files.h"
+#include "node/config/sizing.h"
 #include "node/process/preflight.h"
 #include "storage/data_directory.h"
 #include "storage/files.h"
@@ -30,6 +31,22 @@ std::optional<storage::NodeRecord> read_node_record(const NodeOptions& options,
       .value_or(std::nullopt);
 }
 
+// Returns whether the node is new.
+Result<bool> apply_stored_values(NodeConfig& config) {
+  const storage::DirectoryOptions options =
+      make_inspection_options(config.options, choose_data_directory(config.options));
+  const auto stored = storage::read_node_record(io::get_linux_disk(), options);
+  // The boot reports any other error again. After this one, it could succeed with the defaults.
+  if (!stored && stored.error().code == ErrorCode::kIo) return tl::make_unexpected(stored.error());
+  const std::optional<storage::NodeRecord> record = stored.value_or(std::nullopt);
+  if (!record) return true;
+  if (!config.origins.contains("shard_count")) config.shard_count = get_final_shard_count(*record);
+  const auto wal_size = storage::find_wal_size(io::get_linux_disk(), options, *record);
+  if (wal_size)
+    TRY(apply_stored_value(config, "wal_size", *wal_size, config.options.storage.wal_size));
+  return false;
+}
+
 }  // namespace
 
 std::string choose_data_directory(const NodeOptions& options) {
@@ -42,17 +59,13 @@ std::string choose_data_directory(const NodeOptions& options) {
 }
 
 Result<> apply_directory_settings(NodeConfig& config) {
-  const storage::DirectoryOptions options =
-      make_inspection_options(config.options, choose_data_directory(config.options));
-  const auto stored = storage::read_node_record(io::get_linux_disk(), options);
-  // The boot reports any other error again. After this one, it could succeed with the defaults.
-  if (!stored && stored.error().code == ErrorCode::kIo) return tl::make_unexpected(stored.error());
-  const std::optional<storage::NodeRecord> record = stored.value_or(std::nullopt);
-  if (!record) return {};
-  if (!config.origins.contains("shard_count")) config.shard_count = get_final_shard_count(*record);
-  const auto wal_size = storage::find_wal_size(io::get_linux_disk(), options, *record);
-  if (!wal_size) return {};
-  return apply_stored_value(config, "wal_size", *wal_size, config.options.storage.wal_size);
+  const bool is_new = TRY(apply_stored_values(config));
+  const MachineResources resources = measure_resources(config.options, is_new);
+  config.options.recommended_shard_count = choose_shard_count(config, resources);
+  if (is_new && !config.origins.contains("shard_count"))
+    config.shard_count = config.options.recommended_shard_count;
+  fit_memory(config, resources.memory_size);
+  return {};
 }
 
 control::ClusterMetadata read_stored_metadata(const NodeOptions& options) {

@@ -11,6 +11,7 @@ std::string choose_data_directory(const NodeOptions& options);
 
 // Gives wal_size, and shard_count unless it is set, the values of the data directory. Returns
 // kRefused for another wal_size. A directory that cannot be read is left for the boot to report.
+// A new node's shard_count, and every node's buffers, then follow the machine.
 Result<> apply_directory_settings(NodeConfig& config);
 
 // Returns the metadata that the node stored last, which is empty if it cannot be read.

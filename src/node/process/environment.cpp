@@ -7,6 +7,7 @@
 #include <csignal>
 #include <filesystem>
 
+#include "base/log.h"
 #include "base/log_output.h"
 #include "io/linux/descriptor_budget.h"
 #include "io/linux/host_resolver.h"
@@ -96,6 +97,10 @@ Result<> prepare_environment(NodeConfig& config) {
   // A boot with a failed disk never takes the node for a new one.
   if (options.hung_directories.empty()) TRY(check_optional_mounts(options));
   TRY(apply_directory_settings(config));
+  if (config.shard_count < options.recommended_shard_count) {
+    log_info("event=more_shards_recommended shard_count={} recommended_shard_count={}",
+             config.shard_count, options.recommended_shard_count);
+  }
   TRY(fit_descriptor_limit(config));
   TRY(fit_file_size_limit(config));
   if (std::ranges::any_of(paths, is_log_on_other_file_system)) start_log_thread();

@@ -1,6 +1,6 @@
 #include "node/process/loop_threads.h"
 
-#include "io/linux/core_count.h"
+#include "io/linux/process_limits.h"
 
 namespace vrlog::node {
 

@@ -1,4 +1,4 @@
-#include "io/linux/core_count.h"
+#include "io/linux/process_limits.h"
 
 #include <gtest/gtest.h>
 #include <sched.h>
@@ -11,7 +11,7 @@
 namespace vrlog::io {
 namespace {
 
-struct CpuQuota : testing::Test {
+struct CgroupFiles : testing::Test {
   void write_file(const std::string& name, std::string_view content) const {
     std::filesystem::create_directories((root / name).parent_path());
     std::ofstream(root / name) << content;
@@ -22,6 +22,9 @@ struct CpuQuota : testing::Test {
   TemporaryDirectory directory;
   std::filesystem::path root = directory.get_path();
 };
+
+using CpuQuota = CgroupFiles;
+using MemoryLimit = CgroupFiles;
 
 TEST_F(CpuQuota, IsTheLowestOfAVersion2CgroupAndItsAncestors) {
   EXPECT_EQ(find_quota(), std::nullopt);
@@ -42,6 +45,18 @@ TEST_F(CpuQuota, ComesFromTheCpuControllerOfVersion1) {
   write_file("cpu,cpuacct/a:b/cpu.cfs_quota_us", "300000\n");
   write_file("cpu,cpuacct/a:b/cpu.cfs_period_us", "100000\n");
   EXPECT_EQ(find_quota(), 3);
+}
+
+TEST_F(MemoryLimit, IsTheLowestOfBothVersions) {
+  write_file("membership", "7:memory:/pod\n0::/system.slice/vrlog.service\n");
+  write_file("system.slice/vrlog.service/memory.max", "max\n");
+  EXPECT_EQ(find_memory_limit(root / "membership", root), std::nullopt);
+  write_file("system.slice/memory.max", "3000\n");
+  EXPECT_EQ(find_memory_limit(root / "membership", root), 3000);
+  write_file("system.slice/vrlog.service/memory.high", "2000\n");
+  EXPECT_EQ(find_memory_limit(root / "membership", root), 2000);
+  write_file("memory/pod/memory.limit_in_bytes", "1000\n");
+  EXPECT_EQ(find_memory_limit(root / "membership", root), 1000);
 }
 
 TEST(UsableCores, FollowTheAffinity) {

@@ -1,0 +1,110 @@
+#include <gmock/gmock.h>
+
+#include "test_broker.h"
+
+namespace vrlog::kafka {
+namespace {
+
+constexpr ApiVersion kVersion = 12;
+
+FetchRequest make_fetch(std::int64_t offset, std::int32_t max_wait_ms = 5000) {
+  return {.max_wait_ms = max_wait_ms,
+          .topics = {{.name = kTopic, .partitions = {{.index = 0, .fetch_offset = offset}}}}};
+}
+
+std::string join_values(const FetchPartitionResponse& result) {
+  std::string values;
+  EXPECT_TRUE(partition::for_each_record(
+      result.records, [&](const partition::Record& record) { values += *record.value; }));
+  return values;
+}
+
+// Ten consumers wait at offset 0.
+class TailingConsumers : public testing::Test, public TestBroker {
+ protected:
+  TailingConsumers() {
+    for (int index = 0; index < 10; ++index)
+      consumers.emplace_back(*this).send_request(make_fetch(0), kVersion);
+    world.run_for(50ms);
+  }
+
+  static FetchPartitionResponse read_result(TestClient& consumer) {
+    return get_first_partition(consumer.receive_response<FetchRequest>(kVersion));
+  }
+
+  // Returns the size of its batch.
+  std::size_t append_value(std::string_view value) {
+    const ProduceRequest request = make_produce(0, value);
+    producer.call_broker(request);
+    return request.topics[0].partitions[0].records.size();
+  }
+
+  // "b" commits while no consumer has a Fetch in progress.
+  std::size_t append_between_fetches() {
+    const std::size_t size = append_value("a");
+    for (TestClient& consumer : consumers) EXPECT_EQ(join_values(read_result(consumer)), "a");
+    return size + append_value("b");
+  }
+
+  TestClient producer{*this};
+  std::deque<TestClient> consumers;
+};
+
+TEST_F(TailingConsumers, ShareOneReadOfEachBatch) {
+  const std::size_t appended_size = append_between_fetches();
+  for (TestClient& consumer : consumers) consumer.send_request(make_fetch(1), kVersion);
+  for (TestClient& consumer : consumers) EXPECT_EQ(join_values(read_result(consumer)), "b");
+  EXPECT_EQ(router.read_size, appended_size);
+}
+
+TEST_F(TailingConsumers, GetNoCachedRecordUnlessThePrimaryAnswers) {
+  append_between_fetches();
+  router.held_groups = {get_partition(0)};
+  consumers[0].send_request(make_fetch(1), kVersion);
+  world.run_for(20ms);
+  router.fail_requests(vsr::Outcome::kNotExecuted);
+  const FetchPartitionResponse result = read_result(consumers[0]);
+  EXPECT_EQ(result.error, kNotLeaderOrFollower);
+  EXPECT_EQ(join_values(result), "");
+}
+
+TEST_F(TailingConsumers, ShareNoQueryThatPrecedesTheirFetch) {
+  append_between_fetches();
+  router.reply_delays[get_partition(0)] = 30ms;
+  consumers[0].send_request(make_fetch(1), kVersion);
+  world.run_for(5ms);
+  router.reply_delays.clear();
+  producer.call_broker(DeleteRecordsRequest{.topics = {{kTopic, {{0, 2}}}}});
+  for (std::size_t index = 1; index < consumers.size(); ++index)
+    consumers[index].send_request(make_fetch(index % 2 == 0 ? 1 : 2, 100), kVersion);
+  EXPECT_EQ(join_values(read_result(consumers[0])), "b");
+  for (std::size_t index = 1; index < consumers.size(); ++index) {
+    const FetchPartitionResponse result = read_result(consumers[index]);
+    EXPECT_EQ(result.error, index % 2 == 0 ? kOffsetOutOfRange : kNoError);
+    EXPECT_EQ(join_values(result), "");
+  }
+}
+
+TEST_F(TailingConsumers, HaveTheirOwnEpochChecked) {
+  TestClient stale_consumer(*this);
+  FetchRequest request = make_fetch(0);
+  const ListOffsetsRequest listing{.topics = {{kTopic, {{0}}}}};
+  const std::int32_t epoch = get_first_partition(producer.call_broker(listing)).leader_epoch;
+  ASSERT_GT(epoch, 0);
+  request.topics[0].partitions[0].current_leader_epoch = epoch - 1;
+  stale_consumer.send_request(request, kVersion);
+  world.run_for(50ms);
+  append_value("a");
+  EXPECT_EQ(read_result(stale_consumer).error, kFencedLeaderEpoch);
+  for (TestClient& consumer : consumers) EXPECT_EQ(join_values(read_result(consumer)), "a");
+}
+
+TEST_F(TailingConsumers, KeepTheirWaitAfterItsStarterLeaves) {
+  consumers.pop_front();
+  world.run_for(50ms);
+  append_value("a");
+  for (TestClient& consumer : consumers) EXPECT_EQ(join_values(read_result(consumer)), "a");
+}
+
+}  // namespace
+}  // namespace vrlog::kafka
