@@ -74,8 +74,7 @@ std::optional<std::uint64_t> find_memory_limit(const std::filesystem::path& memb
 }
 
 std::uint64_t measure_usable_memory() {
-  const auto size =
-      static_cast<std::uint64_t>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
+  const auto size = static_cast<std::uint64_t>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
   return std::min(size, find_memory_limit(kMembershipFile, kCgroupRoot).value_or(size));
 }
 

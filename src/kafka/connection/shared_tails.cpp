@@ -143,10 +143,9 @@ bool SharedTails::add_chunk(GroupId group, Tail& tail, const vsr::Reply& reply) 
 void SharedTails::start_query(GroupId group, Tail& tail) {
   std::vector<Query> queries = std::exchange(tail.next_queries, {});
   // The primary confirms its offsets if the lowest of the queries has records to read.
-  partition::FetchRequest shared =
-      std::ranges::min_element(queries, {}, [](const Query& query) {
-        return query.request.offset;
-      })->request;
+  partition::FetchRequest shared = std::ranges::min_element(queries, {}, [](const Query& query) {
+                                     return query.request.offset;
+                                   })->request;
   shared.wait_token = 0;
   tail.has_query = true;
   read_ahead(group, tail);

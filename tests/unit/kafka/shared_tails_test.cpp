@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "partition/requests.h"
 #include "test_broker.h"
 
 namespace vrlog::kafka {
@@ -74,15 +75,28 @@ TEST_F(TailingConsumers, ShareNoQueryThatPrecedesTheirFetch) {
   consumers[0].send_request(make_fetch(1), kVersion);
   world.run_for(5ms);
   router.reply_delays.clear();
-  producer.call_broker(DeleteRecordsRequest{.topics = {{kTopic, {{0, 2}}}}});
-  for (std::size_t index = 1; index < consumers.size(); ++index)
-    consumers[index].send_request(make_fetch(index % 2 == 0 ? 1 : 2, 100), kVersion);
-  EXPECT_EQ(join_values(read_result(consumers[0])), "b");
-  for (std::size_t index = 1; index < consumers.size(); ++index) {
-    const FetchPartitionResponse result = read_result(consumers[index]);
-    EXPECT_EQ(result.error, index % 2 == 0 ? kOffsetOutOfRange : kNoError);
-    EXPECT_EQ(join_values(result), "");
+  append_value("c");
+  consumers[1].send_request(make_fetch(1), kVersion);
+  EXPECT_EQ(read_result(consumers[0]).high_watermark, 2);
+  EXPECT_EQ(read_result(consumers[1]).high_watermark, 3);
+}
+
+TEST_F(TailingConsumers, GetNoCachedRecordBelowTheStartOffset) {
+  append_between_fetches();
+  router.held_groups = {get_partition(0)};
+  consumers[0].send_request(make_fetch(1), kVersion);
+  // The read-ahead, the shared query and then the consumer's own query.
+  for (int round = 0; round < 2; ++round) {
+    world.run_for(5ms);
+    const partition::FetchReply reply{.status = partition::Status::kOffsetOutOfRange,
+                                      .start_offset = Offset{2},
+                                      .end_offset = Offset{2}};
+    for (auto& held : std::exchange(router.held_requests, {}))
+      held.on_reply({.body = format::encode_value(reply, held.request.version)});
   }
+  const FetchPartitionResponse result = read_result(consumers[0]);
+  EXPECT_EQ(result.error, kOffsetOutOfRange);
+  EXPECT_EQ(join_values(result), "");
 }
 
 TEST_F(TailingConsumers, HaveTheirOwnEpochChecked) {
