@@ -10,6 +10,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 
 ## Measurements
 
+- [where-the-time-goes](measurements/where-the-time-goes.md): a roll of 426 servers under load, stage by stage, beside its limit.
 - [cost-of-fixes-1.6](measurements/cost-of-fixes-1.6.md): latency, CPU, throughput and stalls of the fixes in 1.6.0, against 1.5.0.
 - [figures-of-1.5](measurements/figures-of-1.5.md): the state of each target, the cost of the fixes and the soaks at release 1.5.0.
 - [release-figures](measurements/release-figures.md): restarts, appends and resources of releases 1.2.2 to 1.2.4, and the comparison with NATS.
