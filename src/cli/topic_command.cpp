@@ -101,7 +101,9 @@ void print_topic(const Json& topic) {
   if (topic.contains("expiring")) print_expiring_records(topic.at("expiring"), is_dry_run);
   if (is_dry_run) return fmt::print("Nothing was changed.\n");
   if (!topic.contains("retention_delay_ms")) return;
-  fmt::print("The shorter retention takes effect in {}. To cancel it: vrlog topic alter {}",
+  const bool is_compaction = topic.at("enforced_retention").contains("cleanup.policy");
+  fmt::print("{} takes effect in {}. To cancel it: vrlog topic alter {}",
+             is_compaction ? "Compaction" : "The shorter retention",
              format_delay(topic.at("retention_delay_ms")), format_value(topic.at("name")));
   for (const auto& [key, value] : topic.at("enforced_retention").items())
     fmt::print(" --config {}={}", key, format_value(value));
@@ -139,7 +141,7 @@ Command make_topic_command() {
   alteration.push_back({"force",
                         {"--force",
                          "Allow fewer replicas, or more partitions while a majority is down, and "
-                         "apply a shorter retention at once.",
+                         "apply a shorter retention or compaction at once.",
                          ValueType::kFlag}});
   alteration.push_back(
       {"dry_run", {"--dry-run", "Show the effect, and change nothing.", ValueType::kFlag}});

@@ -27,6 +27,11 @@ void clear_newer_fields(MetadataDelta& snapshot, FormatVersion version) {
 }
 
 std::string find_topic_revert_blocker(const Topic& topic, FormatVersion version) {
+  if (const std::optional<std::string> name = find_compaction_setting(topic.settings);
+      name && !has_feature(version, Feature::kCompaction)) {
+    return fmt::format("{} of topic {:?}; {}", *name, topic.name,
+                       topic.config.deletion ? "purge the topic" : "restore the default");
+  }
   if (!has_feature(version, Feature::kMirrorTargets) && topic.config.is_mirror_target)
     return fmt::format("the mirror target {:?}; promote or delete it", topic.name);
   if (!has_feature(version, Feature::kLargeEntries) &&
@@ -56,7 +61,10 @@ std::string find_metadata_revert_blocker(const ClusterMetadata& metadata, Format
     }
   }
   for (const auto& [id, topic] : metadata.topics) {
-    if (topic->config.deletion) continue;
+    // Release 1.5.0 would restore a deleted compacted topic, and then apply retention to it.
+    if (topic->config.deletion &&
+        (topic->config.deletion->is_purged() || !topic->config.has_compact_policy))
+      continue;
     if (std::string blocker = find_topic_revert_blocker(*topic, version); !blocker.empty())
       return blocker;
   }

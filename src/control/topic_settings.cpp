@@ -1,8 +1,12 @@
 #include "control/topic_settings.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <set>
 #include <span>
 
 #include "base/topic_name.h"
@@ -14,14 +18,22 @@ namespace {
 constexpr std::string_view kMaxInteger = "9223372036854775807";
 
 constexpr auto kRules = std::to_array<SettingRule>({
-    {.name = "cleanup.policy", .default_value = "delete"},
+    {.name = kCleanupPolicyKey,
+     .default_value = "delete",
+     .alternatives = "compact compact,delete"},
     {.name = "compression.type",
      .default_value = "producer",
      .alternatives = "uncompressed gzip snappy lz4 zstd"},
+    {"delete.retention.ms", "86400000", kTimeUnits},
+    {"max.compaction.lag.ms", kMaxInteger, kTimeUnits, 1},
     {"max.message.bytes", "1048588", kSizeUnits, 128, 11 << 20},
+    {"message.timestamp.after.max.ms", kMaxInteger, kTimeUnits},
+    {"message.timestamp.before.max.ms", kMaxInteger, kTimeUnits},
     {.name = "message.timestamp.type",
      .default_value = "CreateTime",
      .alternatives = "LogAppendTime"},
+    {.name = "min.cleanable.dirty.ratio", .default_value = "0.5", .is_ratio = true},
+    {"min.compaction.lag.ms", "0", kTimeUnits},
     // Accepted because many tools set it. Every append waits for a majority whatever its value.
     {"min.insync.replicas", "1", kPlainUnits, 1, 3},
     {"retention.bytes", "-1", kSizeUnits, -1},
@@ -39,8 +51,6 @@ constexpr auto kInertRules = std::to_array<SettingRule>({
     {"follower.replication.throttled.replicas", ""},
     {"leader.replication.throttled.replicas", ""},
     {"message.downconversion.enable", "false"},
-    {"message.timestamp.after.max.ms", kMaxInteger},
-    {"message.timestamp.before.max.ms", kMaxInteger},
     {"message.timestamp.difference.max.ms", kMaxInteger},
     {"remote.storage.enable", "false"},
     {"unclean.leader.election.enable", "false"},
@@ -48,13 +58,9 @@ constexpr auto kInertRules = std::to_array<SettingRule>({
     {"compression.gzip.level", "-1"},
     {"compression.lz4.level", "9"},
     {"compression.zstd.level", "3"},
-    // Kafka too ignores them without compaction and tiered storage.
-    {"delete.retention.ms", "86400000", kTimeUnits},
+    // Kafka too ignores them without tiered storage.
     {"local.retention.bytes", "-2", kSizeUnits, -2},
     {"local.retention.ms", "-2", kTimeUnits, -2},
-    {"max.compaction.lag.ms", kMaxInteger, kTimeUnits, 1},
-    {.name = "min.cleanable.dirty.ratio", .default_value = "0.5", .is_ratio = true},
-    {"min.compaction.lag.ms", "0", kTimeUnits},
     // They tune Kafka's files, and change no response.
     {"file.delete.delay.ms", "60000", kTimeUnits},
     {"index.interval.bytes", "4096", kSizeUnits, 0, INT32_MAX},
@@ -65,6 +71,15 @@ constexpr auto kInertRules = std::to_array<SettingRule>({
 
 Result<const SettingRule*> get_topic_rule(std::string_view name) {
   return is_inert_setting(name) ? get_rule(kInertRules, name) : get_rule(kRules, name);
+}
+
+// Kafka takes the elements of a list in any order, and with spaces around them.
+std::string sort_list(std::string_view name, const std::string& value) {
+  if (name != kCleanupPolicyKey) return value;
+  std::set<std::string> elements;
+  for (const absl::string_view element : absl::StrSplit(value, ','))
+    elements.emplace(absl::StripAsciiWhitespace(element));
+  return absl::StrJoin(elements, ",");
 }
 
 std::string_view get_value(const TopicSettings& settings, const SettingRule& rule) {
@@ -80,11 +95,12 @@ bool is_inert_setting(std::string_view name) {
 
 Result<> store_topic_setting(const std::string& name, const std::optional<std::string>& value,
                              TopicSettings& settings) {
-  return TRY(get_topic_rule(name))->store_value(name, value, settings);
+  const SettingRule* rule = TRY(get_topic_rule(name));
+  return rule->store_value(name, value ? std::optional(sort_list(name, *value)) : value, settings);
 }
 
 Result<std::string> normalize_setting(const std::string& name, const std::string& value) {
-  return TRY(get_topic_rule(name))->normalize_value(value);
+  return TRY(get_topic_rule(name))->normalize_value(sort_list(name, value));
 }
 
 std::vector<EffectiveSetting> list_effective_settings(const TopicSettings& settings) {
@@ -109,6 +125,18 @@ std::int64_t get_integer_setting(const TopicSettings& settings, std::string_view
   std::int64_t value = -1;
   std::from_chars(text.begin(), text.end(), value);
   return value;
+}
+
+bool has_cleanup_policy(const TopicSettings& settings, std::string_view policy) {
+  return get_setting(settings, kCleanupPolicyKey).find(policy) != std::string_view::npos;
+}
+
+std::optional<std::string> find_compaction_setting(const TopicSettings& settings) {
+  if (has_cleanup_policy(settings, "compact")) return kCleanupPolicyKey;
+  for (const char* name : {"message.timestamp.after.max.ms", "message.timestamp.before.max.ms"}) {
+    if (get_setting(settings, name) != kMaxInteger) return name;
+  }
+  return std::nullopt;
 }
 
 Result<> validate_topic_name(const std::string& name) {

@@ -23,6 +23,8 @@ struct EffectiveSetting {
   bool is_default = true;
 };
 
+inline constexpr const char* kCleanupPolicyKey = "cleanup.policy";
+
 // A higher max.message.bytes needs Feature::kLargeEntries.
 inline constexpr std::int64_t kLargeBatchThreshold = 8 << 20;
 
@@ -42,6 +44,12 @@ std::vector<EffectiveSetting> list_effective_settings(const TopicSettings& setti
 // Each returns the value of a supported key, or its default.
 std::string_view get_setting(const TopicSettings& settings, std::string_view name);
 std::int64_t get_integer_setting(const TopicSettings& settings, std::string_view name);
+
+// policy is "compact" or "delete".
+bool has_cleanup_policy(const TopicSettings& settings, std::string_view policy);
+
+// Returns a key whose value needs Feature::kCompaction.
+std::optional<std::string> find_compaction_setting(const TopicSettings& settings);
 
 // Accepts the names that Kafka accepts, except those of internal topics.
 Result<> validate_topic_name(const std::string& name);

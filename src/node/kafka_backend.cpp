@@ -56,6 +56,7 @@ void KafkaBackend::index_topics(std::size_t max_command_size) {
     if (topic->is_internal() || topic->config.deletion) continue;
     // A mirror also copies records that are older than a lower max.message.bytes.
     const bool is_mirror_target = topic->config.is_mirror_target;
+    const bool limits_timestamps = !is_mirror_target && !topic->config.uses_log_append_time;
     const std::size_t max_batch_size =
         std::min<std::size_t>(is_mirror_target ? INT32_MAX : topic->config.max_message_bytes,
                               format::get_max_batch_size(topic->format_version, max_command_size));
@@ -68,7 +69,15 @@ void KafkaBackend::index_topics(std::size_t max_command_size) {
         .compression = is_mirror_target ? std::nullopt : find_topic_compression(topic->settings),
         .checks_origins =
             std::min(topic->format_version, get_format_version()) >= vsr::Origin::kFirstVersion,
-        .min_record_epoch = topic->min_record_epoch};
+        .min_record_epoch = topic->min_record_epoch,
+        .has_delete_policy = topic->config.has_delete_policy,
+        .has_compact_policy = topic->config.has_compact_policy,
+        .max_timestamp_lag_ms = limits_timestamps ? topic->config.max_timestamp_lag_ms : INT64_MAX,
+        .max_timestamp_lead_ms =
+            limits_timestamps ? topic->config.max_timestamp_lead_ms : INT64_MAX,
+        .takes_sparse_batches =
+            is_mirror_target && has_feature(std::min(topic->format_version, get_format_version()),
+                                            Feature::kCompaction)};
     has_recompressing_topic_ |= info.compression.has_value();
     topics_by_name_[info.name] = &info;
   }
@@ -225,9 +234,11 @@ std::vector<kafka::TopicSetting> KafkaBackend::list_topic_settings(TopicId id) c
   std::vector<kafka::TopicSetting> settings =
       to_kafka_settings(control::list_effective_settings(topic->settings));
   for (kafka::TopicSetting& setting : settings) {
+    if (setting.name == control::kCleanupPolicyKey && topic->state.is_compaction_delayed)
+      setting.enforced_value = "delete";
     if (std::ranges::count(control::kRetentionKeys, setting.name) == 0) continue;
     const std::int64_t limit = control::get_enforced_limit(*topic, setting.name);
-    if (limit != control::get_integer_setting(topic->settings, setting.name))
+    if (limit != control::get_requested_limit(topic->settings, setting.name))
       setting.enforced_value = std::to_string(limit);
   }
   return settings;

@@ -24,10 +24,11 @@ std::optional<PreviewRetentionRequest> make_preview_request(const control::Topic
   if (!control::has_retention_key(&config) || !control::apply_settings(settings, &config))
     return std::nullopt;
   control::delay_retention(topic, changed);
+  changed.state.is_compaction_delayed = false;
   if (!changed.state.has_delayed_retention()) return std::nullopt;
   return PreviewRetentionRequest{
-      .retention_ms = control::get_integer_setting(settings, "retention.ms"),
-      .retention_bytes = control::get_integer_setting(settings, "retention.bytes")};
+      .retention_ms = control::get_requested_limit(settings, "retention.ms"),
+      .retention_bytes = control::get_requested_limit(settings, "retention.bytes")};
 }
 
 struct Preview {

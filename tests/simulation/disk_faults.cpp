@@ -71,7 +71,7 @@ void UnreliableDisk::damage_record(std::string_view text) {
   environment::FileSystem& files = begin_damage("record", text);
   for (const std::string& path : files.list_files()) {
     if (path.find("/segments/") == std::string::npos) continue;
-    if (path.ends_with(".3.segment")) {
+    if (path.ends_with(".3.segment") || path.ends_with(".range")) {
       if (const auto block = find_block(files.read_file(path), text)) {
         files.flip_bit(path, block->position + random_.generate_below(block->header.size));
       }

@@ -10,13 +10,20 @@ std::string_view History::create_record(std::uint32_t producer, const std::strin
   const std::string name = fmt::format("<{}:{}>", producer, records_.size());
   auto& [value, record] = *records_.try_emplace(name + padding).first;
   record.name = std::string_view(value).substr(0, name.size());
+  record.text = value;
   SentRecord* predecessor = std::exchange(last_records_[producer], &record);
   record.predecessor = predecessor;
   if (predecessor != nullptr) predecessor->successor = &record;
   return value;
 }
 
-void History::observe_record(std::string_view value, Offset offset) {
+RecordTexts History::list_records() const {
+  RecordTexts texts;
+  for (const auto& [offset, record] : offsets_) texts[offset] = record->text;
+  return texts;
+}
+
+std::string_view History::observe_record(std::string_view value, Offset offset) {
   const auto found = records_.find(value);
   CHECK(found != records_.end(), "promise 1: offset={} of group={} has bytes that no client sent",
         offset, group_);
@@ -24,7 +31,7 @@ void History::observe_record(std::string_view value, Offset offset) {
   CHECK(record.offset.value_or(offset) == offset,
         "promise 1: record={} of group={} is at offset={} and at offset={}", record.name, group_,
         *record.offset, offset);
-  if (std::exchange(record.offset, offset)) return;
+  if (std::exchange(record.offset, offset)) return record.text;
   const SentRecord* owner = offsets_.try_emplace(offset, &record).first->second;
   CHECK(owner == &record, "promise 1: offset={} of group={} has record={} and record={}", offset,
         group_, owner->name, record.name);
@@ -33,6 +40,7 @@ void History::observe_record(std::string_view value, Offset offset) {
         "promise 5: record={} at offset={} of group={} is out of order", record.name, offset,
         group_);
   logs_.check_record_committed(group_, offset, record.name);
+  return record.text;
 }
 
 }  // namespace vrlog::simulation

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "compaction_checker.h"
 #include "log_checker.h"
 
 namespace vrlog::simulation {
@@ -18,12 +19,17 @@ class History {
 
   // Returns the value of producer's next record. It is valid as long as the History.
   std::string_view create_record(std::uint32_t producer, const std::string& padding);
-  // A Produce or Fetch response has placed the record at offset.
-  void observe_record(std::string_view value, Offset offset);
+  // A Produce or Fetch response has placed the record at offset. Returns a value that is valid as
+  // long as the History.
+  std::string_view observe_record(std::string_view value, Offset offset);
+
+  CompactionChecker& get_compaction_checker() { return compaction_checker_; }
+  RecordTexts list_records() const;
 
  private:
   struct SentRecord {
     std::string_view name;
+    std::string_view text;
     const SentRecord* predecessor = nullptr;
     const SentRecord* successor = nullptr;
     std::optional<Offset> offset;
@@ -31,6 +37,7 @@ class History {
 
   GroupId group_;
   LogChecker& logs_;
+  CompactionChecker compaction_checker_;
   std::map<std::string, SentRecord, std::less<>> records_;
   std::map<std::uint32_t, SentRecord*> last_records_;
   std::map<Offset, const SentRecord*> offsets_;

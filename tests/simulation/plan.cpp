@@ -86,6 +86,15 @@ Plan generate_plan(std::uint64_t seed, Random& random) {
     if (random.generate_bool(0.3)) plan.node.data_directories.emplace_back("/disk-3");
     plan.node.format_versions.max = format::kSupportedVersions.max;
   }
+  if (seed % 5 == 3) {
+    plan.is_compacted = plan.node.control.allows_compaction = true;
+    plan.node.format_versions.max = format::kSupportedVersions.max;
+    plan.node.segments.compaction_memory_size = choose_value(random, {512, 1 << 20});
+    plan.node.segments.range_file_size = choose_value(random, {1 << 10, 8 << 10, 1 << 20});
+    // A pass starts at most twice a second.
+    plan.max_fault_interval = std::max<Duration>(plan.max_fault_interval, 300ms);
+    plan.fast_batch_count = std::max(plan.fast_batch_count, 60U);
+  }
   return plan;
 }
 
@@ -106,10 +115,10 @@ std::string describe_plan(const Plan& plan) {
   constexpr std::array kProfileNames{"crash", "damage", "rollback"};
   return fmt::format(
       "profile={} node_count={} partition_count={} replica_count={} retention_size={} "
-      "fault_count={} entry_cache_size={} volume_count={}",
+      "fault_count={} entry_cache_size={} volume_count={} is_compacted={}",
       kProfileNames.at(static_cast<std::size_t>(plan.profile)), plan.node_count,
       plan.partition_count, plan.replica_count, plan.retention_size, plan.fault_count,
-      plan.node.entry_cache_size, plan.node.list_data_directories().size());
+      plan.node.entry_cache_size, plan.node.list_data_directories().size(), plan.is_compacted);
 }
 
 }  // namespace vrlog::simulation

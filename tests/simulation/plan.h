@@ -29,6 +29,8 @@ struct Plan {
   std::uint64_t segment_size = 0;
   // 0 retains everything.
   std::uint64_t retention_size = 0;
+  // The records have keys, and the topic is compacted. It needs the newest format.
+  bool is_compacted = false;
   Duration append_interval{};
   // Each producer slows down after this many batches, which bounds the cost of a seed.
   std::uint32_t fast_batch_count = 0;

@@ -50,7 +50,10 @@ class Simulation {
     create_cluster();
     start_clients();
     inject_faults();
+    // This can stop a pass at any step.
+    if (plan_.is_compacted) set_cleanup_policy("delete");
     check_recovery();
+    if (plan_.is_compacted) check_compaction();
     SimulationResult result{.mutation_count = cluster_.get_mutation_count(),
                             .probe_counts = get_probe_counts()};
     if (random_.generate_bool(0.25)) {
@@ -59,7 +62,7 @@ class Simulation {
       for (SimulatedNode& node : cluster_.get_nodes()) node.get_machine().power_off();
       check_recovery();
     }
-    if (should_check_revert_) {
+    if (should_check_revert_ && !plan_.is_compacted) {
       check_revert();
       result.mutation_count = cluster_.get_mutation_count();
       result.probe_counts = get_probe_counts();
@@ -90,8 +93,9 @@ class Simulation {
   }
 
   void create_cluster() {
-    const FormatVersion version =
-        random_.generate_bool(0.7) ? get_old_version(plan_.node) : plan_.node.format_versions.max;
+    const FormatVersion version = random_.generate_bool(0.7) && !plan_.is_compacted
+                                      ? get_old_version(plan_.node)
+                                      : plan_.node.format_versions.max;
     cluster_.repeat_admin_call("cluster.init",
                                {{"control_nodes", {1, 2, 3}}, {"format_version", version.value}},
                                is_created);
@@ -100,10 +104,15 @@ class Simulation {
     });
     if (plan_.node_count > plan_.replica_count && random_.generate_bool(0.25))
       injector_.delay_founder();
-    const json config{{"segment.bytes", std::to_string(plan_.segment_size)},
-                      {"retention.ms", "-1"},
-                      {"retention.bytes",
-                       plan_.retention_size == 0 ? "-1" : std::to_string(plan_.retention_size)}};
+    json config{{"segment.bytes", std::to_string(plan_.segment_size)},
+                {"retention.ms", "-1"},
+                {"retention.bytes",
+                 plan_.retention_size == 0 ? "-1" : std::to_string(plan_.retention_size)}};
+    if (plan_.is_compacted) {
+      config.update({{"cleanup.policy", "compact,delete"},
+                     {"delete.retention.ms", choose_value(random_, {0, 1000})},
+                     {"max.compaction.lag.ms", 1}});
+    }
     cluster_.repeat_admin_call("topic.create",
                                {{"name", kTopicName},
                                 {"partitions", plan_.partition_count},
@@ -131,7 +140,7 @@ class Simulation {
     cluster_.get_logs().set_last_permanent_topic(topic);
     for (std::uint32_t partition = 0; partition < plan_.partition_count; ++partition) {
       History& history = histories_.emplace_back(GroupId{topic, partition}, cluster_.get_logs());
-      consumers_.emplace_back(make_client_context(history), plan_.retention_size > 0, 0.2);
+      consumers_.emplace_back(make_client_context(history), plan_, 0.2);
     }
     for (std::uint32_t index = 0; index < plan_.producer_count; ++index) {
       producers_.emplace_back(make_client_context(histories_[index % histories_.size()]), index,
@@ -171,11 +180,8 @@ class Simulation {
     consumers_.clear();
     injector_.finish_decommission();
     for (History& history : histories_) {
-      const Consumer consumer(make_client_context(history), plan_.retention_size > 0, 0);
-      const Offset end = history.get_end_offset();
-      CHECK(world_.run_until([&] { return consumer.get_next_offset() == end; }, kProgressTimeout),
-            "no progress: group={} is readable up to offset={}, expected {}; {}",
-            history.get_group(), consumer.get_next_offset(), end, consumer.get_last_failure());
+      read_log(history);
+      history.get_compaction_checker().check_gaps(history.list_records());
     }
     cluster_.repeat_admin_call("cluster.status", json::object(), [](const Result<json>& status) {
       return status && status->at("is_healthy") == true && status->at("moving_group_count") == 0;
@@ -190,6 +196,42 @@ class Simulation {
     cluster_.repeat_admin_call("cluster.verify", json::object(), [](const Result<json>& result) {
       return result && result->at("is_consistent") == true;
     });
+  }
+
+  void set_cleanup_policy(const std::string& policy) {
+    cluster_.repeat_admin_call(
+        "topic.alter",
+        {{"name", kTopicName}, {"config", {{"cleanup.policy", policy}}}, {"force", true}},
+        [](const Result<json>& result) { return result.has_value(); });
+  }
+
+  // Returns the start of the log and its records.
+  std::pair<Offset, RecordTexts> read_log(History& history) {
+    const Consumer consumer(make_client_context(history), plan_, 0);
+    const Offset end = history.get_end_offset();
+    CHECK(world_.run_until([&] { return consumer.get_next_offset() == end; }, kProgressTimeout),
+          "no progress: group={} is readable up to offset={}, expected {}; {}", history.get_group(),
+          consumer.get_next_offset(), end, consumer.get_last_failure());
+    return {consumer.get_start_offset(), consumer.get_records()};
+  }
+
+  // Every replica has passed `cluster verify`, so it stores the bytes that the primary serves.
+  void check_compaction() {
+    for (History& history : histories_) {
+      const auto [start, records] = read_log(history);
+      CompactionChecker::check_replay(history.list_records(), records, start);
+    }
+    set_cleanup_policy("compact,delete");
+    for (History& history : histories_) {
+      const Duration deadline = world_.get_elapsed_time() + kProgressTimeout;
+      while (
+          !CompactionChecker::is_fully_compacted(read_log(history).second, kMaxBatchRecordCount)) {
+        CHECK(world_.get_elapsed_time() < deadline, "no progress: group={} is not compacted",
+              history.get_group());
+        world_.run_for(1s);
+      }
+      history.get_compaction_checker().check_gaps(history.list_records());
+    }
   }
 
   // Each node loses a different batch of one partition.

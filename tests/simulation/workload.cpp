@@ -63,7 +63,9 @@ void Producer::send_batches() {
     const Batch& batch = batches_[sent_count_];
     std::vector<partition::Record> records;
     records.reserve(batch.values.size());
-    for (const std::string_view value : batch.values) records.push_back({.value = value});
+    for (const std::string_view value : batch.values)
+      records.push_back(plan_.is_compacted ? make_keyed_record(value)
+                                           : partition::Record{.value = value});
     protocol::ProduceRequest request;
     request.topics.push_back({.name = std::string(kTopicName)});
     request.topics[0].partitions.push_back(
@@ -84,14 +86,17 @@ void Producer::send_batches() {
   }
 }
 
-Consumer::Consumer(ClientContext context, bool has_retention, double rewind_probability)
-    : KafkaClient(std::move(context)),
-      has_retention_(has_retention),
-      rewind_probability_(rewind_probability) {}
+Consumer::Consumer(ClientContext context, const Plan& plan, double rewind_probability)
+    : KafkaClient(std::move(context)), plan_(plan), rewind_probability_(rewind_probability) {}
 
 void Consumer::handle_connected() {
-  if (context_.random.generate_bool(rewind_probability_)) next_offset_ = {};
+  if (context_.random.generate_bool(rewind_probability_)) restart_reading({});
   send_fetch();
+}
+
+void Consumer::restart_reading(Offset offset) {
+  start_offset_ = next_offset_ = offset;
+  records_.clear();
 }
 
 void Consumer::send_fetch() {
@@ -109,18 +114,25 @@ void Consumer::send_fetch() {
 }
 
 void Consumer::handle_response(const protocol::FetchPartitionResponse& response) {
-  if (response.error == protocol::kOffsetOutOfRange && has_retention_ &&
+  if (response.error == protocol::kOffsetOutOfRange && plan_.retention_size > 0 &&
       response.log_start_offset > next_offset_.value) {
-    next_offset_ = Offset{response.log_start_offset};
+    restart_reading(Offset{response.log_start_offset});
   } else if (!accept_result("Fetch", response.error)) {
     return;
   }
   const Result<> result =
       partition::for_each_record(response.records, [&](const partition::Record& record) {
+        if (plan_.is_compacted && record.offset > next_offset_) {
+          context_.history.get_compaction_checker().observe_gap(
+              std::exchange(next_offset_, record.offset), record.offset,
+              Offset{response.high_watermark});
+        }
         CHECK(record.offset == next_offset_ && record.offset.value < response.high_watermark,
               "promise 2: partition={} returned offset={}, expected {} below high_watermark={}",
               get_partition(), record.offset, next_offset_, response.high_watermark);
-        context_.history.observe_record(record.value.value_or(""), record.offset);
+        const std::string_view text =
+            context_.history.observe_record(get_record_text(record), record.offset);
+        if (plan_.is_compacted) records_[record.offset] = text;
         ++next_offset_;
       });
   CHECK(result, "promise 1: partition={}: {}", get_partition(), result.error().message);

@@ -47,18 +47,24 @@ class Producer final : public KafkaClient {
 class Consumer final : public KafkaClient {
  public:
   // Each new connection returns to the start with rewind_probability.
-  Consumer(ClientContext context, bool has_retention, double rewind_probability);
+  Consumer(ClientContext context, const Plan& plan, double rewind_probability);
 
   Offset get_next_offset() const { return next_offset_; }
+  // What it has read of a compacted topic since it was last at the log's start, and that start.
+  const RecordTexts& get_records() const { return records_; }
+  Offset get_start_offset() const { return start_offset_; }
 
  private:
   void handle_connected() override;
   void send_fetch();
+  void restart_reading(Offset offset);
   void handle_response(const protocol::FetchPartitionResponse& response);
 
-  bool has_retention_;
+  const Plan& plan_;
   double rewind_probability_;
   Offset next_offset_;
+  Offset start_offset_;
+  RecordTexts records_;
 };
 
 }  // namespace vrlog::simulation

@@ -20,6 +20,7 @@ Result<> apply_settings(TopicSettings& settings, const Json* changes,
 }
 
 bool has_retention_key(const Json* changes) {
+  if (changes != nullptr && changes->contains(kCleanupPolicyKey)) return true;
   return changes != nullptr && std::ranges::any_of(kRetentionKeys, [&](const char* name) {
            return changes->contains(name);
          });

@@ -38,6 +38,28 @@ Result<> check_max_batch_size(const ClusterView& view, const TopicDefinition& to
   return {};
 }
 
+Result<> check_compaction_settings(const ClusterView& view, const TopicDefinition& topic) {
+  const std::optional<std::string> name = find_compaction_setting(topic.settings);
+  if (!name) return {};
+  const bool is_compacted = has_cleanup_policy(topic.settings, "compact");
+  if (is_compacted && !view.options.allows_compaction) {
+    return make_error(ErrorCode::kInvalidArgument, "{}={:?} is not supported; use delete", *name,
+                      get_setting(topic.settings, *name));
+  }
+  if (!view.can_use_feature(Feature::kCompaction) ||
+      !has_feature(topic.format_version, Feature::kCompaction)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{}={} needs format version {}; run `vrlog upgrade finalize`", *name,
+                      get_setting(topic.settings, *name), get_first_version(Feature::kCompaction));
+  }
+  const std::int64_t min_lag_ms = get_integer_setting(topic.settings, "min.compaction.lag.ms");
+  const std::int64_t max_lag_ms = get_integer_setting(topic.settings, "max.compaction.lag.ms");
+  if (!is_compacted || min_lag_ms <= max_lag_ms) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "min.compaction.lag.ms={} exceeds max.compaction.lag.ms={}", min_lag_ms,
+                    max_lag_ms);
+}
+
 // Applies the arguments replicas and config.
 Result<> apply_arguments(const ClusterView& view, const Arguments& arguments,
                          TopicDefinition& topic) {
@@ -50,6 +72,7 @@ Result<> apply_arguments(const ClusterView& view, const Arguments& arguments,
   TRY(apply_settings(topic.settings, config));
   if (config != nullptr && config->contains("max.message.bytes"))
     TRY(check_max_batch_size(view, topic));
+  if (config != nullptr) TRY(check_compaction_settings(view, topic));
   const auto min_in_sync = topic.settings.find("min.insync.replicas");
   const std::uint32_t majority_size = (replica_count / 2) + 1;
   if (min_in_sync != topic.settings.end() && std::stoul(min_in_sync->second) > majority_size) {
@@ -169,9 +192,10 @@ Result<> check_growth(const ClusterView& view, const Topic& topic) {
 }
 
 bool has_equal_retention(const TopicSettings& first, const TopicSettings& second) {
-  return std::ranges::all_of(kRetentionKeys, [&](const char* name) {
-    return get_setting(first, name) == get_setting(second, name);
-  });
+  return has_cleanup_policy(first, "compact") == has_cleanup_policy(second, "compact") &&
+         std::ranges::all_of(kRetentionKeys, [&](const char* name) {
+           return get_requested_limit(first, name) == get_requested_limit(second, name);
+         });
 }
 
 }  // namespace
@@ -198,8 +222,7 @@ Json make_topic_json(const ClusterView& view, const TopicDefinition& topic,
   }
   if (topic.state.has_delayed_retention()) {
     json["retention_delay_ms"] = get_retention_delay(view, topic.id) / 1ms;
-    for (const char* name : kRetentionKeys)
-      json["enforced_retention"][name] = std::to_string(get_enforced_limit(topic, name));
+    json["enforced_retention"] = list_enforced_settings(topic);
   }
   return json;
 }

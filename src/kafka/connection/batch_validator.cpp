@@ -24,7 +24,10 @@ partition::BatchLimits get_batch_limits(const TopicInfo& topic, protocol::ApiVer
   return {.max_batch_size = topic.max_batch_size,
           .is_zstd_allowed = version >= kFirstZstdVersion,
           .is_mirror_target = topic.is_mirror_target,
-          .compression = topic.compression};
+          .compression = topic.compression,
+          // A mirror also copies records that are older than the policy.
+          .needs_keys = topic.has_compact_policy && !topic.is_mirror_target,
+          .allows_sparse_batches = topic.takes_sparse_batches};
 }
 
 bool needs_codec(const Backend& backend, const protocol::ProduceRequest& request) {

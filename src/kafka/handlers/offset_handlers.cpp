@@ -190,6 +190,9 @@ void query_partitions(const CallPointer& call, const Request& request,
       if (result.error == kNoError && query_counts[{topic.name, query.index}] > 1) {
         result.error = kInvalidRequest;
       }
+      if (std::same_as<Request, DeleteRecordsRequest> && result.error == kNoError &&
+          !access.topic->has_delete_policy)
+        result.error = kPolicyViolation;
       if (result.error != kNoError) continue;
       response->start_part();
       Task on_done = [response] { response->finish_part(); };

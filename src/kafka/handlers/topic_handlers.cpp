@@ -1,3 +1,6 @@
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 #include <deque>
 #include <set>
 
@@ -57,13 +60,15 @@ ChangePlan plan_creation(const NewTopic& topic) {
     return refuse_change(kInvalidPartitions,
                          fmt::format("partition count={} is not positive", topic.partition_count));
   }
-  if (!std::set{-1, 1, 3, 5}.contains(topic.replica_count)) {
+  if (!std::set{-1, 1, 2, 3, 5}.contains(topic.replica_count)) {
     return refuse_change(kInvalidReplicationFactor,
-                         fmt::format("replica count={} is not 1, 3 or 5", topic.replica_count));
+                         fmt::format("replica count={} is not 1, 2, 3 or 5", topic.replica_count));
   }
   TopicChange change{.kind = TopicChange::Kind::kCreate, .name = topic.name};
   if (topic.partition_count > 0) change.partition_count = topic.partition_count;
-  if (topic.replica_count > 0) change.replica_count = topic.replica_count;
+  // Two replicas would survive no failure. The response and the log have the real count.
+  if (topic.replica_count > 0)
+    change.replica_count = topic.replica_count == 2 ? 3 : topic.replica_count;
   for (const ConfigValue& config : topic.configs) {
     if (!config.value) return refuse_null_value(kInvalidConfig, config.name);
     if (!change.settings.emplace(config.name, config.value).second)
@@ -114,13 +119,15 @@ ChangePlan plan_change(const Call& call, const NewPartitions& topic) {
   return change;
 }
 
-tl::expected<void, Outcome> add_setting(const ConfigValue& config, SettingChanges& settings) {
+tl::expected<void, Outcome> add_setting(const ConfigValue& config, const TopicInfo* /*topic*/,
+                                        SettingChanges& settings) {
   if (!config.value) return refuse_null_value(kInvalidRequest, config.name);
   settings[config.name] = config.value;
   return {};
 }
 
-tl::expected<void, Outcome> add_setting(const ConfigOperation& config, SettingChanges& settings) {
+tl::expected<void, Outcome> add_setting(const ConfigOperation& config, const TopicInfo* topic,
+                                        SettingChanges& settings) {
   if (config.operation == kDeleteConfigOperation) {
     settings[config.name] = std::nullopt;
     return {};
@@ -131,13 +138,23 @@ tl::expected<void, Outcome> add_setting(const ConfigOperation& config, SettingCh
   if (config.operation != kSetConfigOperation && config.name != kListSettingName) {
     return refuse_change(kInvalidConfig, fmt::format("key={:?} is not a list", config.name));
   }
-  // Appending to the list is valid exactly if setting it is.
-  if (config.operation != kSubtractConfigOperation || !config.value) {
-    return add_setting(ConfigValue{config.name, config.value}, settings);
+  if (config.operation == kSetConfigOperation || !config.value)
+    return add_setting(ConfigValue{config.name, config.value}, topic, settings);
+  std::set<std::string> elements;
+  if (topic != nullptr && topic->has_compact_policy) elements.insert("compact");
+  if (topic != nullptr && topic->has_delete_policy) elements.insert("delete");
+  for (const absl::string_view text : absl::StrSplit(*config.value, ',')) {
+    const std::string element(absl::StripAsciiWhitespace(text));
+    if (config.operation == kSubtractConfigOperation) {
+      elements.erase(element);
+    } else {
+      elements.insert(element);
+    }
   }
-  if (config.value->find(kListSettingElement) == std::string::npos) return {};
-  return refuse_change(kInvalidConfig,
-                       fmt::format("{} must contain {}", kListSettingName, kListSettingElement));
+  if (elements.empty())
+    return refuse_change(kInvalidConfig, fmt::format("{} must not be empty", kListSettingName));
+  settings[config.name] = absl::StrJoin(elements, ",");
+  return {};
 }
 
 // Returns the change that restores the default of every setting of a resource.
@@ -173,9 +190,10 @@ ChangePlan plan_change(const Call& call, const ResourceChange<Config>& resource)
   // Only AlterConfigs restores the default of every key that it does not name.
   if constexpr (!std::same_as<Config, ConfigValue>) change->settings.clear();
   std::set<std::string_view> keys;
+  const TopicInfo* topic = call.context.backend.find_topic(resource.name);
   for (const Config& config : resource.configs) {
     if (!keys.insert(config.name).second) return refuse_repeated_key(config.name);
-    if (auto added = add_setting(config, change->settings); !added) {
+    if (auto added = add_setting(config, topic, change->settings); !added) {
       return tl::unexpected(added.error());
     }
   }

@@ -6,9 +6,8 @@
 // What the requests that describe and change topics share.
 namespace vrlog::kafka {
 
-// The only supported setting that has Kafka's type LIST, and the only element that it can have.
+// The only supported setting that has Kafka's type LIST.
 inline constexpr std::string_view kListSettingName = "cleanup.policy";
-inline constexpr std::string_view kListSettingElement = "delete";
 
 inline std::int8_t get_config_source(const TopicSetting& setting) {
   return setting.is_default ? protocol::kDefaultConfigSource : protocol::kTopicConfigSource;

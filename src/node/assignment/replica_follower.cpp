@@ -24,7 +24,8 @@ void ReplicaFollower::configure_replica(replica::HostedReplica& replica) {
            .may_have_predecessor = owner_.topic_names_.has_predecessor(topic),
            .has_shared_name = owner_.topic_names_.has_shared_name(topic),
            .min_leader_epoch = topic.min_leader_epoch,
-           .min_record_epoch = topic.min_record_epoch});
+           .min_record_epoch = topic.min_record_epoch,
+           .compaction = config.compaction});
   replica.set_fenced_nodes(config.deletion ? config.deletion->fenced_nodes : std::set<NodeId>());
   replica.set_deleted(config.deletion.has_value());
 }
