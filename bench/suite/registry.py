@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from suite import (active_partitions, cases, command_cases, compression_cases, connections,
                    disruption_cases, fairness_cases, lookup_cases, mirror_cases, partition_rolls,
-                   release_cases, request_cases, slow_nodes, state_cases, stock_clients,
+                   pod_roll, release_cases, request_cases, slow_nodes, state_cases, stock_clients,
                    stock_faults, storage_cases, view_cases)
 from suite.experiment import Experiment
 
@@ -63,6 +63,7 @@ CASES = {
     "sigkill": Case(disruption_cases.measure_sigkill),
     "pause": Case(disruption_cases.measure_pause),
     "client-roll": Case(stock_clients.measure_client_roll),
+    "pod-roll": Case(pod_roll.measure_pod_roll),
     "slot": Case(view_cases.measure_slot),
     "rebalance": Case(disruption_cases.measure_rebalance),
     "backup-loss": Case(disruption_cases.measure_backup_loss),

@@ -63,13 +63,15 @@ def start_clients(load: StockLoad, rate: int, node_ids: list[int]) -> None:
 
 
 @contextmanager
-def start_namespace_cluster(experiment: Experiment) -> Iterator[NamespaceCluster]:
+def start_namespace_cluster(
+        experiment: Experiment, node_count: int = NODE_COUNT,
+        cluster_type: type[NamespaceCluster] = NamespaceCluster) -> Iterator[NamespaceCluster]:
     settings: dict[str, object] = dict(experiment.system.settings)
     is_secure = settings.pop("secure", "") == "true"
     with tempfile.TemporaryDirectory(dir=experiment.data_directory) as directory:
         try:
-            with run_namespace_cluster(Path(directory), NODE_COUNT, settings,
-                                       experiment.system.binary, is_secure) as cluster:
+            with run_namespace_cluster(Path(directory), node_count, settings,
+                                       experiment.system.binary, is_secure, cluster_type) as cluster:
                 yield cluster
         except AssertionError as error:
             raise BenchmarkError(error) from error

@@ -39,6 +39,9 @@ class NamespaceCluster(FaultCluster):
     def get_host(self, node_id: int) -> str:
         return f"{SUBNET}.{node_id}"
 
+    def get_ip_address(self, node_id: int) -> str:
+        return self.get_host(node_id)
+
     def get_link_name(self, node_id: int) -> str:
         return f"node{node_id}"
 
@@ -56,11 +59,13 @@ class NamespaceCluster(FaultCluster):
     def create_namespace(self, node_id: int) -> None:
         with namespaces.enter_network_namespace():
             file = self.namespace_files[node_id] = open(namespaces.NETWORK_NAMESPACE_PATH, "rb")
+        ip_address = self.get_ip_address(node_id)
+        host_number = int(ip_address.rpartition(".")[2])
         run_ip_commands(
             f"link add {self.get_link_name(node_id)} up master bridge0 type veth peer name eth0 "
-            f"address 02:00:00:00:00:{node_id:02x} netns /proc/{os.getpid()}/fd/{file.fileno()}")
+            f"address 02:00:00:00:00:{host_number:02x} netns /proc/{os.getpid()}/fd/{file.fileno()}")
         with self.enter_node(node_id):
-            run_ip_commands(f"address add {self.get_host(node_id)}/24 dev eth0", "link set eth0 up")
+            run_ip_commands(f"address add {ip_address}/24 dev eth0", "link set eth0 up")
 
     def start_node(self, node_id: int) -> None:
         if node_id not in self.namespace_files:
@@ -125,17 +130,24 @@ def write_node_config(cluster: NamespaceCluster, node_id: int, settings: dict[st
 
 
 @contextlib.contextmanager
-def run_namespace_cluster(directory: Path, node_count: int, settings: dict[str, object],
-                          binary: Path = VRLOG,
-                          is_secure: bool = False) -> Iterator[NamespaceCluster]:
-    """It has three racks. Nodes 1 to 3 form the control group."""
-    with namespaces.enter_network_namespace(), contextlib.ExitStack() as cleanup:
+def enter_bridge_network() -> Iterator[None]:
+    with namespaces.enter_network_namespace():
         run_ip_commands("link add bridge0 up address 02:00:00:00:00:fe type bridge",
                         f"address add {SUBNET}.254/24 dev bridge0",
                         # Without any port, the bridge would lose its carrier.
                         "link add spare0 up master bridge0 type veth peer name spare1",
                         "link set spare1 up")
-        cluster = NamespaceCluster(directory, binary, rack_count=3)
+        yield
+
+
+@contextlib.contextmanager
+def run_namespace_cluster(
+        directory: Path, node_count: int, settings: dict[str, object], binary: Path = VRLOG,
+        is_secure: bool = False,
+        cluster_type: type[NamespaceCluster] = NamespaceCluster) -> Iterator[NamespaceCluster]:
+    """It has three racks. Nodes 1 to 3 form the control group."""
+    with enter_bridge_network(), contextlib.ExitStack() as cleanup:
+        cluster = cluster_type(directory, binary, rack_count=3)
         cleanup.callback(cluster.close_namespaces)
         cleanup.callback(destroy_cluster, cluster)
         directory.mkdir(exist_ok=True)
