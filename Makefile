@@ -18,7 +18,7 @@ build_targets = cmake --preset $(1) --log-level=WARNING && \
 
 .PHONY: bench build run test lint package releases docs clean
 .PHONY: build-sanitizers test-sanitizers test-mutations test-mutation-sample check-models
-.PHONY: build-tests build-packages test-packages
+.PHONY: test-deployment build-tests build-packages test-packages
 .NOTPARALLEL:
 
 build: build-packages
@@ -35,6 +35,10 @@ build-tests: test-packages build/tools/promtool
 test: build-tests
 	ctest --test-dir build/release --parallel $(JOBS) --output-on-failure
 	$(AS_ROOT) $(PYTHON) -m pytest --numprocesses $(TEST_JOBS)
+
+# The Helm chart and the Grafana dashboard. Without an installed Helm, it needs micromamba.
+test-deployment: test-packages build build/helm/helm build/prometheus/prometheus
+	$(AS_ROOT) $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) tests/deployment
 
 build-sanitizers: test-packages
 	$(call build_targets,asan,all)
@@ -79,8 +83,11 @@ docs: build
 	sed -i '/^| Setting |/,$$d' docs/reference/configuration.md
 	build/release/vrlog generate settings >>docs/reference/configuration.md
 
-build/tools/promtool:
-	scripts/fetch_promtool.sh $@
+build/tools/promtool build/prometheus/prometheus:
+	scripts/fetch_prometheus.sh $@
+
+build/helm/helm:
+	scripts/fetch_helm.sh $@
 
 clean:
 	rm -rf build

@@ -2,6 +2,7 @@
 
 import time
 from contextlib import ExitStack
+from dataclasses import replace
 
 from harness.faults.pod_cluster import PodCluster
 from harness.faults.stock_load import StockLoad, find_group_id, list_latencies_ms, list_libraries
@@ -13,16 +14,18 @@ PARTITION_COUNT = 12
 PRODUCER_RATE = 500
 DOWNTIME_S = 2
 STALL_TARGET_MS = 200
+# Of the topic whose producer has no idempotence.
+PLAIN_SUFFIX = "-plain"
 
 
 def start_clients(load: StockLoad) -> None:
     cluster, name = load.cluster, load.library.name
     cluster.create_topic(name, PARTITION_COUNT)
     group_id = find_group_id(cluster, name, cluster.node_ids)
-    for _ in range(2):
+    for _ in range(1 if name.endswith(PLAIN_SUFFIX) else 2):
         load.start_consumer(group_id)
-    for is_idempotent in ("true", "false"):
-        load.start_producer(PRODUCER_RATE, {"enable.idempotence": is_idempotent})
+    load.start_producer(PRODUCER_RATE,
+                        {"enable.idempotence": str(not name.endswith(PLAIN_SUFFIX)).lower()})
 
 
 def measure_pod_roll(experiment: Experiment) -> None:
@@ -30,7 +33,9 @@ def measure_pod_roll(experiment: Experiment) -> None:
     with (start_namespace_cluster(experiment, NODE_COUNT, PodCluster) as cluster,
           ExitStack() as cleanup):
         assert isinstance(cluster, PodCluster)
-        loads = [cleanup.enter_context(StockLoad(cluster, library)) for library in list_libraries()]
+        loads = [cleanup.enter_context(StockLoad(cluster, replace(library, name=name)))
+                 for library in list_libraries()
+                 for name in (library.name, library.name + PLAIN_SUFFIX)]
         for load in loads:
             start_clients(load)
         run = run_steady_phase(experiment, cluster, loads)
@@ -45,13 +50,12 @@ def measure_pod_roll(experiment: Experiment) -> None:
             load.stop_producers()
         for load in loads:
             name = load.library.name
-            load.check_records()
+            # Without idempotence, a client's own retries can change the order.
+            load.check_records(is_order_checked=not name.endswith(PLAIN_SUFFIX))
             for event, label in (("failed", "errors"), ("assigned", "reassigned consumers")):
                 experiment.record_value(f"{name}: {label}",
                                         len(load.list_events(event, run.fault_time)), ("<=", 0))
-            for role, clients in (("idempotent producer", load.producers[:1]),
-                                  ("plain producer", load.producers[1:]),
-                                  ("consumers", load.consumers)):
+            for role, clients in (("producer", load.producers), ("consumers", load.consumers)):
                 experiment.record_value(f"{name} {role}: longest stall, ms",
                                         list_latencies_ms(clients, run.fault_time, end_time)[-1],
                                         ("<=", STALL_TARGET_MS))

@@ -32,6 +32,8 @@ enum class NodeProblem : std::uint8_t {
   kDiskFailure = 139,
   kSlow = 140,
   kWitness = 141,
+  // The node takes no primaries, is not ready, and keeps its restart permit.
+  kNewAddress = 150,
 };
 
 inline constexpr auto kNodeProblemNames = std::to_array<std::pair<NodeProblem, const char*>>({
@@ -53,6 +55,7 @@ inline constexpr auto kNodeProblemNames = std::to_array<std::pair<NodeProblem, c
     {NodeProblem::kDiskFailure, "disk_failure"},
     {NodeProblem::kSlow, "slow"},
     {NodeProblem::kWitness, "witness"},
+    {NodeProblem::kNewAddress, "new_address"},
 });
 
 using NodeProblems = std::map<NodeProblem, std::string>;

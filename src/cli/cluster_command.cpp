@@ -32,6 +32,29 @@ Result<> check_verification(const Json& result) {
                     result.at("differences").size());
 }
 
+Result<Json> initialize_cluster(AdminCall& call) {
+  if (!call.arguments.has_value("--if-needed")) return call_once(call);
+  Result<Json> response;
+  TRY(wait_until_done(call.arguments.get_duration("--timeout"), [&]() -> Result<std::string> {
+    response = call.client.call_operation(call.operation, call.request);
+    if (response) {
+      (*response)["was_created"] = true;
+    } else if (response.error().code == ErrorCode::kAlreadyExists) {
+      response = Json{{"was_created", false}};
+    } else {
+      return describe_transient_error(response.error());
+    }
+    return "";
+  }));
+  return response;
+}
+
+void print_initialization(const Json& result) {
+  make_line_printer(result.value("was_created", true)
+                        ? "Created cluster {cluster_id} with control nodes {control_nodes}."
+                        : "The cluster exists already.")(result);
+}
+
 void print_settings(const Json& result) {
   for (const auto& [key, value] : result.at("config").items())
     fmt::print("{}={}\n", key, value.get<std::string>());
@@ -68,8 +91,14 @@ Command make_cluster_command() {
       "cluster", "Create and inspect the cluster.",
       {{"cluster.init",
         "Create the cluster, once, after its first nodes have started.",
-        {control_nodes, format_version, make_rack_force_parameter()},
-        make_line_printer("Created cluster {cluster_id} with control nodes {control_nodes}.")},
+        {control_nodes,
+         format_version,
+         make_rack_force_parameter(),
+         {"",
+          {"--if-needed", "Wait for the nodes to start, and succeed if the cluster exists.",
+           ValueType::kFlag}}},
+        print_initialization,
+        initialize_cluster},
        {"cluster.status",
         "Show whether a restart is safe, nodes, builds and unhealthy groups.",
         {max_groups},

@@ -133,7 +133,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
       shard->set_format_level(directory.node.format_level);
     }
     load_peer_generations(directory, are_generations_lost);
-    problem_monitor_.emplace(all_shards_, volumes_, environment_, *agent_);
+    problem_monitor_.emplace(all_shards_, volumes_, environment_, *agent_,
+                             [this] { publish_draining(); });
     readiness_.emplace(shards_, *problem_monitor_);
     client_migration_.emplace(options_, identity_.process_id, all_shards_);
     health_monitor_.emplace(options_, identity_.process_id, all_shards_, *agent_,
@@ -231,6 +232,12 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
                                 [on_done = std::move(on_done)](const Readiness& readiness) mutable {
                                   on_done(readiness.restart_blocker.empty());
                                 });
+  }
+
+  bool is_serving_clients() override {
+    return client_listener_ && agent_->get_metadata()->cluster_id != ClusterId{} &&
+           problem_monitor_->describe_append_problem().empty() &&
+           !get_shard(0).get_backend().is_isolated();
   }
 
   std::vector<io::Address> list_preflight_peers() override {
@@ -369,7 +376,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   }
 
   void publish_draining() const {
-    const bool is_draining = is_drain_requested_ || health_monitor_->is_slow();
+    const bool is_draining = is_drain_requested_ || health_monitor_->is_slow() ||
+                             problem_monitor_->get_problems().contains(NodeProblem::kNewAddress);
     shards_.post_to_all([is_draining](Shard& shard) {
       if (const ShardReplicas* replicas = shard.get_replicas())
         replicas->for_each_set([=](replica::ReplicaSet& set) { set.set_draining(is_draining); });
@@ -446,7 +454,6 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     if (!levels_) return {};
     levels_->poll_shards(agent_->get_metadata());
     deletion_confirmer_.confirm_deletions(*agent_);
-    readiness_->poll_groups(*agent_);
     if (load_.is_sample_due(loop_.get_monotonic_time())) {
       all_shards_.query_all([](Shard& shard) { return shard.get_server().get_statistics(); },
                             [this](const std::vector<kafka::ServerStatistics>& shards) {

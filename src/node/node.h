@@ -77,8 +77,10 @@ class Node {
 
   virtual void collect_statistics(Function<void(NodeStatistics)> on_done) = 0;
   virtual void collect_usage(Function<void(NodeUsage)> on_done) = 0;
-  // Reports whether this node's restart is over, so that the next node may restart.
+  // Reports whether this node has returned, and any member of its groups may restart now.
   virtual void check_readiness(Function<void(bool)> on_done) = 0;
+  // Whether a client that bootstraps from this node can expect to be served.
+  virtual bool is_serving_clients() = 0;
 
   // Returns the peer addresses of this node and of one live node of each other build.
   virtual std::vector<io::Address> list_preflight_peers() = 0;

@@ -83,14 +83,17 @@ ShardProblems list_shard_problems(Shard& shard) {
 }  // namespace
 
 ProblemMonitor::ProblemMonitor(const ShardSet& all_shards, const NodeVolumes& volumes,
-                               NodeEnvironment& environment, control::Agent& agent)
+                               NodeEnvironment& environment, control::Agent& agent, Task on_change)
     : shards_(all_shards),
       volumes_(volumes),
       environment_(environment),
       agent_(agent),
+      on_change_(std::move(on_change)),
       refusal_expiry_time_(all_shards.loop.get_monotonic_time()),
       timer_(all_shards.loop.create_timer([this] { poll_problems(); })) {
-  timer_->start_timer(kPollInterval);
+  // Such a node must not count as ready or willing to lead until the first poll.
+  timer_->start_timer(
+      environment.list_problems().contains(NodeProblem::kNewAddress) ? Duration{} : kPollInterval);
 }
 
 std::string ProblemMonitor::describe_append_problem() const {
@@ -144,6 +147,7 @@ void ProblemMonitor::publish_problems(NodeProblems problems) {
     }
   }
   problems_ = std::move(problems);
+  on_change_();
 }
 
 }  // namespace vrlog::node

@@ -11,8 +11,9 @@ namespace vrlog::node {
 // control group. It runs on shard 0.
 class ProblemMonitor {
  public:
+  // on_change follows each change of get_problems().
   ProblemMonitor(const ShardSet& all_shards, const NodeVolumes& volumes,
-                 NodeEnvironment& environment, control::Agent& agent);
+                 NodeEnvironment& environment, control::Agent& agent, Task on_change);
 
   const NodeProblems& get_problems() const { return problems_; }
   // Returns the description of a problem that can fail appends, or an empty string.
@@ -27,6 +28,7 @@ class ProblemMonitor {
   const NodeVolumes& volumes_;
   NodeEnvironment& environment_;
   control::Agent& agent_;
+  Task on_change_;
   NodeProblems problems_;
   std::set<GroupId> low_space_keys_;
   std::uint64_t refused_connection_count_ = 0;

@@ -150,6 +150,8 @@ bool has_permit_ended(const ClusterView& view, const NodeInfo& node) {
     return !node.is_draining && request != view.permit_requests.end() &&
            view.now - request->second.last_poll_time > view.options.permit_timeout;
   }
+  // The next restart would send the clients to a node that they cannot reach yet.
+  if (list_node_problems(view, node.id).contains(NodeProblem::kNewAddress)) return false;
   return has_current_reports(view, node.id) && !has_pending_digests(view, node.id) &&
          count_lagging_replicas(view, node.id, /*min_member_count=*/2) == 0;
 }

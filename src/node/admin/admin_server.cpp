@@ -29,6 +29,14 @@ void report_readiness(Node& node, Responder respond) {
   });
 }
 
+void report_serving(Node& node, Responder respond) {
+  respond(node.is_serving_clients()
+              ? encode_admin_result(Json{{"is_serving", true}})
+              : encode_admin_result(
+                    make_error(ErrorCode::kUnavailable,
+                               "the node serves no clients; `vrlog node status` says why")));
+}
+
 std::string describe_origin(const HttpRequest& request, const std::string& operation) {
   constexpr std::size_t kMaxOperationSize = 64;
   return fmt::format("operation={:?} client={:?} address={}",
@@ -126,6 +134,7 @@ class HttpAdminServer final : public AdminServer {
       return {};
     }
     if (path == "/health/ready") return post_to_node(respond, report_readiness);
+    if (path == "/health/serving") return post_to_node(respond, report_serving);
     if (path == "/health/live") {
       respond(encode_admin_result(Json{{"state", node_ == nullptr ? "booting" : "running"}}));
       return {};

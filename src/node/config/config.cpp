@@ -3,7 +3,12 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
+#include <unistd.h>
+
 #include <algorithm>
+#include <array>
+#include <climits>
+#include <cstdlib>
 #include <filesystem>
 #include <numeric>
 #include <regex>
@@ -82,6 +87,30 @@ Result<> apply_assignments(const Assignments& assignments, NodeConfig& config) {
     }
     config.origins[name] = assignment.origin;
   }
+  return {};
+}
+
+// Takes a missing node_id from the environment, and replaces the value "hostname".
+Result<> resolve_node_id(Assignments& assignments) {
+  constexpr const char* kVariable = "VRLOG_NODE_ID";
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): no other thread changes the environment.
+  if (const char* value = std::getenv(kVariable))
+    assignments.try_emplace("node_id", Assignment{.text = value, .origin = kVariable});
+  const auto assignment = assignments.find("node_id");
+  if (assignment == assignments.end() || assignment->second.text != "hostname") return {};
+  std::array<char, HOST_NAME_MAX + 1> buffer{};
+  ::gethostname(buffer.data(), HOST_NAME_MAX);
+  const std::string host_name = buffer.data();
+  const std::string label = host_name.substr(0, host_name.find('.'));
+  const Result<std::uint64_t> id =
+      parse_integer(label.substr(label.find_last_not_of("0123456789") + 1), 1, INT32_MAX);
+  if (!id) {
+    return make_error(ErrorCode::kRefused,
+                      "{}: node_id: the first label of the host name {:?} must end in a number "
+                      "from 1; in a StatefulSet, set spec.ordinals.start to 1",
+                      assignment->second.origin, host_name);
+  }
+  assignment->second.text = std::to_string(*id);
   return {};
 }
 
@@ -223,6 +252,7 @@ Result<NodeConfig> load_config(const ConfigSource& source,
                          .origin = make_flag_name(name),
                          .base_directory = std::filesystem::current_path()};
   }
+  TRY(resolve_node_id(assignments));
   // The first pass finds the profile, whose defaults the second pass overrides.
   NodeConfig config;
   TRY(apply_assignments(assignments, config));

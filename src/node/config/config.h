@@ -28,6 +28,8 @@ struct NodeConfig {
   // Applies when the data directory is formatted.
   std::uint32_t shard_count = 1;
   io::WriteMethod wal_write_method = io::WriteMethod::kIoUring;
+  // The JVM's default networkaddress.cache.ttl, and librdkafka's timeout for a connection attempt.
+  Duration client_address_ttl = 30s;
   LogLevel log_level = LogLevel::kInfo;
 
   // Absolute paths, or empty if unset.

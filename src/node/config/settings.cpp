@@ -14,7 +14,9 @@ std::vector<Setting> bind_basic_settings(NodeConfig& config) {
   NodeOptions& options = config.options;
   return {
       {"node_id", bind_integer(options.node_id.value, 1, INT32_MAX),
-       "The node's unique ID, which is also its Kafka broker ID. Required."},
+       "The node's unique ID, which is also its Kafka broker ID. Required, unless VRLOG_NODE_ID "
+       "has "
+       "it. hostname means the number that ends the first label of the host name."},
       {"rack", bind_text(options.rack),
        "The failure domain. A partition's replicas are placed in different racks. Default: "
        "node-ID."},
@@ -201,6 +203,10 @@ std::vector<Setting> bind_client_settings(NodeConfig& config) {
        "Each shard's limit on responses that clients have not read."},
       {"authentication_timeout", bind_duration(kafka.authentication_timeout, 100ms),
        "The time that a Kafka connection has to authenticate."},
+      {"client_address_ttl", bind_duration(config.client_address_ttl, 0ms, 1h),
+       "How long clients cache the IP address of a host name. A node that returns with a new "
+       "address "
+       "takes no primaries and is not ready for this long after its name resolves to it."},
       {"incomplete_request_timeout", bind_duration(kafka.incomplete_request_timeout, 100ms),
        "The time that a Kafka connection may stop sending in the middle of a request."},
   };

@@ -6,6 +6,7 @@
 #include "base/memory.h"
 #include "io/linux/client_endpoints.h"
 #include "node/config/stored_settings.h"
+#include "node/process/address_monitor.h"
 #include "node/process/environment.h"
 #include "node/process/node_process.h"
 #include "node/process/roll_follower.h"
@@ -45,7 +46,7 @@ void exit_if_replaced(NodeRuntime& runtime, const Result<bool>& must_exit) {
   if (*must_exit) runtime.exit_after_takeover();
 }
 
-Result<> serve_until_stopped(NodeProcess& process) {
+Result<> serve_until_stopped(NodeProcess& process, AddressMonitor& address_monitor) {
   const NodeOptions& options = process.runtime.get_config().options;
   log_info("event=process_serving node={} version={} build={}", options.node_id,
            options.build_version, options.build_id);
@@ -54,6 +55,7 @@ Result<> serve_until_stopped(NodeProcess& process) {
     process.runtime.reload_certificates(process.signals.take_reload_request());
     release_idle_memory();
     poll_environment();
+    address_monitor.poll_address(process.runtime.get_listeners().get_client_count() > 0);
     if (!process.upgrade_listener) {
       if (auto listener = listen_under_free_name(options)) {
         process.upgrade_listener = *std::move(listener);
@@ -105,10 +107,11 @@ Result<> run_process(const ConfigSource& source, std::optional<Channel>& predece
   io::ClientEndpoints client_endpoints(choose_data_directory(options) + "/client-endpoints",
                                        process.runtime.get_listeners(),
                                        options.kafka_listen_address, !predecessor);
+  AddressMonitor address_monitor(process.runtime.get_config());
   TRY(predecessor ? take_over_node(process, *predecessor) : boot_first_process(process));
   client_endpoints.start_tracking();
   predecessor.reset();
-  return serve_until_stopped(process);
+  return serve_until_stopped(process, address_monitor);
 }
 
 }  // namespace

@@ -20,6 +20,8 @@ class PodCluster(NamespaceCluster):
     def __init__(self, directory: Path, binary: Path, rack_count: int) -> None:
         super().__init__(directory, binary, rack_count)
         self.ip_addresses: dict[int, str] = {}
+        # The IP address of each further name.
+        self.other_names: dict[str, str] = {}
         self.next_host_number = FIRST_HOST_NUMBER
         self.hosts_path = directory / "hosts"
         directory.mkdir(exist_ok=True)
@@ -36,10 +38,11 @@ class PodCluster(NamespaceCluster):
 
     def publish_names(self) -> None:
         """Overwrites the file in one write, so that no lookup misses an unchanged name."""
-        lines = ["127.0.0.1 localhost", *(f"{address} {self.get_host(node_id)}"
-                                          for node_id, address in self.ip_addresses.items())]
+        names = {"localhost": "127.0.0.1", **self.other_names}
+        names |= {self.get_host(node_id): address for node_id, address in self.ip_addresses.items()}
         with self.hosts_path.open("r+") as file:
-            file.write("".join(f"{line}\n" for line in lines).ljust(4000, "\n"))
+            file.write("".join(f"{address} {name}\n" for name, address in names.items())
+                       .ljust(4000, "\n"))
 
     def create_namespace(self, node_id: int) -> None:
         self.ip_addresses[node_id] = f"{SUBNET}.{self.next_host_number}"

@@ -49,7 +49,7 @@ def make_security_config(cluster: FaultCluster, library: Library) -> dict[str, o
         return {}
     config = {"security.protocol": "SASL_SSL", "sasl.mechanism": "SCRAM-SHA-256"}
     ca_path = cluster.tls_directory / "ca.crt"
-    if library.name != "java":
+    if not library.name.startswith("java"):
         return {**config, "ssl.ca.location": ca_path, "sasl.username": USER_NAME,
                 "sasl.password": PASSWORD}
     return {**config, "ssl.truststore.type": "PEM", "ssl.truststore.location": ca_path,
@@ -160,7 +160,7 @@ class StockLoad(contextlib.ExitStack):
             client.process.communicate(timeout=DRAIN_TIMEOUT_SECONDS)
             assert client.process.returncode == 0, client.path.with_suffix(".log").read_text()
 
-    def check_records(self) -> None:
+    def check_records(self, is_order_checked: bool = True) -> None:
         """Each group must read the acknowledged records, each at one offset and in their order."""
         acknowledged_offsets = {sample[:3]: sample[3] for sample in read_samples(self.producers)}
         for group_id, members in self.groups.items():
@@ -176,5 +176,6 @@ class StockLoad(contextlib.ExitStack):
             for record in sorted(records):
                 # librdkafka reports no offset for a batch that a later one acknowledged.
                 assert acknowledged_offsets[record[:3]] in (record[3], -1), f"moved: {record}"
-                assert last_offsets.get(record[1:3], -1) < record[3], f"reordered: {record}"
+                is_in_order = last_offsets.get(record[1:3], -1) < record[3]
+                assert is_in_order or not is_order_checked, f"reordered: {record}"
                 last_offsets[record[1:3]] = record[3]
