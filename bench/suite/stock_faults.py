@@ -71,7 +71,8 @@ def start_namespace_cluster(
     with tempfile.TemporaryDirectory(dir=experiment.data_directory) as directory:
         try:
             with run_namespace_cluster(Path(directory), node_count, settings,
-                                       experiment.system.binary, is_secure, cluster_type) as cluster:
+                                       experiment.system.binary, is_secure,
+                                       cluster_type) as cluster:
                 yield cluster
         except AssertionError as error:
             raise BenchmarkError(error) from error

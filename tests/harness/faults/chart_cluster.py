@@ -101,7 +101,8 @@ class ChartCluster(PodCluster):
                 (directory / key).write_text(text)
         else:
             for path in set(self.tls_directory.iterdir()) - {self.tls_directory / "ca.key"}:
-                self.apply_group(Path(shutil.copy(path, directory)), volume["secret"]["defaultMode"])
+                self.apply_group(Path(shutil.copy(path, directory)),
+                                 volume["secret"]["defaultMode"])
         return directory
 
     def make_command(self, pod: Manifest, container: Manifest, node_id: int) -> list[str]:

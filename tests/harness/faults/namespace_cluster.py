@@ -63,7 +63,8 @@ class NamespaceCluster(FaultCluster):
         host_number = int(ip_address.rpartition(".")[2])
         run_ip_commands(
             f"link add {self.get_link_name(node_id)} up master bridge0 type veth peer name eth0 "
-            f"address 02:00:00:00:00:{host_number:02x} netns /proc/{os.getpid()}/fd/{file.fileno()}")
+            f"address 02:00:00:00:00:{host_number:02x} "
+            f"netns /proc/{os.getpid()}/fd/{file.fileno()}")
         with self.enter_node(node_id):
             run_ip_commands(f"address add {ip_address}/24 dev eth0", "link set eth0 up")
 
