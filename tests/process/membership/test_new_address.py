@@ -16,7 +16,7 @@ def pods(tmp_path):
     with run_namespace_cluster(tmp_path, 3, settings, cluster_type=PodCluster) as cluster:
         cluster.create_topic("events", 3)
         cluster.consume_lines("events")
-        wait_until((cluster.get_data_directory(3) / "client-address").exists, "the address's record")
+        wait_until((cluster.get_data_directory(3) / "client-address").exists, "the file")
         yield cluster
 
 
