@@ -20,14 +20,21 @@ bool needs_codec(const TopicInfo* topic, Bytes records) {
 
 }  // namespace
 
-partition::BatchLimits get_batch_limits(const TopicInfo& topic, protocol::ApiVersion version) {
-  return {.max_batch_size = topic.max_batch_size,
-          .is_zstd_allowed = version >= kFirstZstdVersion,
-          .is_mirror_target = topic.is_mirror_target,
-          .compression = topic.compression,
-          // A mirror also copies records that are older than the policy.
-          .needs_keys = topic.has_compact_policy && !topic.is_mirror_target,
-          .allows_sparse_batches = topic.takes_sparse_batches};
+partition::BatchLimits get_batch_limits(const TopicInfo& topic, protocol::ApiVersion version,
+                                        const io::Clock& clock) {
+  partition::BatchLimits limits{.max_batch_size = topic.max_batch_size,
+                                .is_zstd_allowed = version >= kFirstZstdVersion,
+                                .is_mirror_target = topic.is_mirror_target,
+                                .compression = topic.compression,
+                                // A mirror also copies records that are older than the policy.
+                                .needs_keys = topic.has_compact_policy && !topic.is_mirror_target,
+                                .allows_sparse_batches = topic.takes_sparse_batches};
+  if (topic.max_timestamp_lag_ms == INT64_MAX && topic.max_timestamp_lead_ms == INT64_MAX)
+    return limits;
+  const std::int64_t now = std::max(clock.get_wall_time().time_since_epoch(), 0ms).count();
+  limits.min_timestamp = now - topic.max_timestamp_lag_ms;
+  limits.max_timestamp = now + std::min(topic.max_timestamp_lead_ms, INT64_MAX - now);
+  return limits;
 }
 
 bool needs_codec(const Backend& backend, const protocol::ProduceRequest& request) {
@@ -50,7 +57,7 @@ BatchValidator::BatchValidator(ServerContext& context, const std::string& user_n
       if (!needs_codec(access.topic, entry.records)) continue;
       auto batch = std::make_shared<Batch>(Batch{.records = entry.records});
       if (access.topic != nullptr) {
-        batch->limits = get_batch_limits(*access.topic, frame_.version);
+        batch->limits = get_batch_limits(*access.topic, frame_.version, context_.loop);
         validate_if_small(*batch);
       } else {
         batch->validity = tl::unexpected(

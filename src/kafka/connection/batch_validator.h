@@ -8,7 +8,8 @@ namespace vrlog::kafka {
 
 using BatchValidity = tl::expected<void, partition::BatchError>;
 
-partition::BatchLimits get_batch_limits(const TopicInfo& topic, protocol::ApiVersion version);
+partition::BatchLimits get_batch_limits(const TopicInfo& topic, protocol::ApiVersion version,
+                                        const io::Clock& clock);
 
 // Returns whether validation may decompress or compress a batch of request.
 bool needs_codec(const Backend& backend, const protocol::ProduceRequest& request);

@@ -23,7 +23,7 @@ constexpr ApiVersion kFirstRecordBatchVersion = 3;
 
 // Sets result.error if the request or the batch in records is invalid.
 void validate_records(const ProduceRequest& request, ApiVersion version, const TopicInfo& topic,
-                      BatchValidator* validator, Buffer& records,
+                      const io::Clock& clock, BatchValidator* validator, Buffer& records,
                       ProducePartitionResponse& result) {
   if (version < kFirstRecordBatchVersion) {
     result.error = kUnsupportedVersion;
@@ -35,7 +35,7 @@ void validate_records(const ProduceRequest& request, ApiVersion version, const T
   } else if (auto validity =
                  validator != nullptr && validator->has_result(records)
                      ? validator->take_result(records)
-                     : partition::validate_batch(records, get_batch_limits(topic, version));
+                     : partition::validate_batch(records, get_batch_limits(topic, version, clock));
              !validity) {
     result.error = KafkaError(static_cast<std::int16_t>(validity.error().status));
     result.error_message = std::move(validity.error().message);
@@ -152,7 +152,8 @@ void ResponsePipeline::dispatch_batch(const RequestFrame& frame, const TopicAcce
   result.current_leader.reset();
   result.error = access.check_partition(result.index);
   if (result.error == kNoError)
-    validate_records(request, version, *access.topic, validator_.get(), records, result);
+    validate_records(request, version, *access.topic, context_.loop, validator_.get(), records,
+                     result);
   // The batch can be the retry of one that was stored under a higher limit.
   const bool is_lookup = result.error == kMessageTooLarge && !access.topic->is_mirror_target &&
                          partition::has_idempotent_header(records);
