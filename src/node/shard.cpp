@@ -157,6 +157,11 @@ void Shard::apply_leaders(const std::vector<control::LeaderInfo>& changes) {
     backend_.record_leader_change(change);
     view_.leaders[change.group] = change;
     router_.handle_primary_hint(change.group, change.leader);
+    // An idle primary that a restore has left below the published epoch must raise its own.
+    replica::HostedReplica* replica = find_replica(change.group);
+    if (replica != nullptr && replica->is_leading() &&
+        change.leader_epoch > replica->get_leader_epoch())
+      replica->activate_replica();
   }
 }
 

@@ -38,15 +38,19 @@ void AppendHandler::start_leading() {
   raise_leader_epoch();
 }
 
+LeaderEpoch AppendHandler::get_min_leader_epoch() const {
+  return std::max(context_.config.min_leader_epoch, context_.host.get_min_leader_epoch());
+}
+
+bool AppendHandler::needs_higher_epoch() const {
+  return leader_epoch_ < get_min_leader_epoch() &&
+         context_.host.get_format_version() >= RaiseEpochCommand::kFirstVersion;
+}
+
 void AppendHandler::raise_leader_epoch() {
   vsr::StateMachineHost& host = context_.host;
-  const LeaderEpoch min_epoch =
-      std::max(context_.config.min_leader_epoch, host.get_min_leader_epoch());
-  if (leader_epoch_ >= min_epoch || !entry_.empty() ||
-      host.get_format_version() < RaiseEpochCommand::kFirstVersion || !host.can_propose()) {
-    return;
-  }
-  leader_epoch_ = min_epoch;
+  if (!needs_higher_epoch() || !entry_.empty() || !host.can_propose()) return;
+  leader_epoch_ = get_min_leader_epoch();
   // The other topic may have accepted the batches that this one refused while it was deleted.
   if (context_.config.has_shared_name) context_.state.producers.discard_refusals();
   host.propose_command(

@@ -20,6 +20,7 @@ class AppendHandler {
   void flush_appends();
   // Resumes appends once the disk has space, and follows TopicConfig::min_leader_epoch.
   void handle_tick();
+  bool needs_tick() const { return unsequenced_refusal_ || needs_higher_epoch(); }
   void prepare_handover() { order_.prepare_handover(); }
 
  private:
@@ -56,6 +57,8 @@ class AppendHandler {
   Offset get_undelete_offset() const;
   // Returns how long a batch of an unknown producer waits for its predecessors.
   std::int64_t get_predecessor_timeout_ms(BatchView batch) const;
+  LeaderEpoch get_min_leader_epoch() const;
+  bool needs_higher_epoch() const;
   // Proposes TopicConfig::min_leader_epoch if the partition is below it.
   void raise_leader_epoch();
   void log_full_table();

@@ -99,6 +99,15 @@ void DeleteHandler::handle_tick() {
     propose_command(next_id_++, *due_deletion);
 }
 
+Duration DeleteHandler::get_idle_duration() const {
+  const auto& delayed_deletions = context_.state.log.delayed_deletions;
+  if (!deletions_.empty()) return Duration::zero();
+  if (delayed_deletions.empty()) return Duration::max();
+  if (context_.is_disk_full()) return Duration::zero();
+  const std::int64_t age_ms = context_.get_log_time() - delayed_deletions.front().log_time;
+  return std::max<std::int64_t>(context_.config.deletion_delay_ms - age_ms, 0) * 1ms;
+}
+
 void DeleteHandler::stop_leading() {
   // A proposed command usually commits in the next view, and its callback then answers.
   for (auto next = deletions_.begin(); next != deletions_.end();) {

@@ -19,6 +19,8 @@ class DeleteHandler {
   void handle_request(const DeleteRecordsRequest& request, Responder responder);
   void handle_request(const UndeleteRecordsRequest& request, Responder responder);
   void handle_tick();
+  // See vsr::StateMachine::get_idle_duration.
+  Duration get_idle_duration() const;
   void stop_leading();
   bool has_proposals() const { return proposal_count_ > 0; }
 

@@ -195,6 +195,13 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
         lifetime_.guard_callback([this](vsr::Outcome) { is_expiry_proposed_ = false; }));
   }
 
+  Duration get_idle_duration() const override {
+    if (append_handler_.needs_tick()) return Duration::zero();
+    return std::min(
+        {delete_handler_.get_idle_duration(),
+         compute_expiry_delay(context_.state, context_.config, context_.get_log_time())});
+  }
+
  private:
   void adopt_state(StoredState state) {
     if (state.log.start_offset < log_.start_offset)

@@ -14,6 +14,13 @@ std::int64_t get_time_granularity_ms(const TopicConfig& config, std::int64_t max
   return std::min(std::max<std::int64_t>(config.retention_ms / 16, 1000), max_ms);
 }
 
+// The periodic command also commits the log time of an idle partition. The next primary loses only
+// the time since the last one.
+std::int64_t get_expiry_interval_ms(const PartitionState& state, const TopicConfig& config) {
+  const std::int64_t max_ms = (state.producers.is_half_full() ? 1 : 10) * kMillisecondsPerMinute;
+  return state.log.spans.empty() ? max_ms : get_time_granularity_ms(config, max_ms);
+}
+
 std::int64_t get_size_granularity(const TopicConfig& config) {
   constexpr std::int64_t kMinGranularity = std::int64_t{1} << 20U;
   return std::max(config.retention_bytes / 4, kMinGranularity);
@@ -73,15 +80,24 @@ std::optional<ExpireCommand> plan_expiry(const PartitionState& state, const Topi
       .log_time = now,
       .start_offset = find_retention_start(state.log, config, now, find_cut),
       .min_producer_time = now - (is_half_full ? kShortProducerLifetimeMs : kProducerLifetimeMs)};
-  // The periodic command also commits the log time of an idle partition. The next primary loses
-  // only the time since the last one.
-  std::int64_t interval_ms = (is_half_full ? 1 : 10) * kMillisecondsPerMinute;
-  if (!state.log.spans.empty()) interval_ms = get_time_granularity_ms(config, interval_ms);
   if (command.start_offset > state.log.start_offset ||
-      now - state.log.last_expiry_time >= interval_ms) {
+      now - state.log.last_expiry_time >= get_expiry_interval_ms(state, config)) {
     return command;
   }
   return std::nullopt;
+}
+
+Duration compute_expiry_delay(const PartitionState& state, const TopicConfig& config, LogTime now) {
+  const LogState& log = state.log;
+  if (log.spans.empty() && state.producers.is_empty()) return Duration::max();
+  const auto cut_all = [](const OversizedSpan& span) { return span.range.end; };
+  if (find_retention_start(log, config, now, cut_all) > log.start_offset) return Duration::zero();
+  std::int64_t delay_ms = get_expiry_interval_ms(state, config) - (now - log.last_expiry_time);
+  if (!log.spans.empty() && config.retention_ms >= 0) {
+    const std::int64_t age_ms = std::max<std::int64_t>(now - log.spans.front().last_time, 0);
+    delay_ms = std::min(delay_ms - 1, config.retention_ms - age_ms) + 1;
+  }
+  return std::max<std::int64_t>(delay_ms, 0) * 1ms;
 }
 
 PreviewRetentionReply preview_retention(const LogState& log, const TopicConfig& config,

@@ -47,6 +47,9 @@ std::int64_t get_max_segment_age_ms(const TopicConfig& config);
 std::optional<ExpireCommand> plan_expiry(const PartitionState& state, const TopicConfig& config,
                                          LogTime now, CutFinder find_cut);
 
+// Returns for how long after now plan_expiry has no command for this state and config.
+Duration compute_expiry_delay(const PartitionState& state, const TopicConfig& config, LogTime now);
+
 // The figures of an OversizedSpan are estimates. They omit what config, the present one, expires.
 PreviewRetentionReply preview_retention(const LogState& log, const TopicConfig& config,
                                         const PreviewRetentionRequest& request, LogTime now);

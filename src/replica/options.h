@@ -37,6 +37,9 @@ struct HostOptions {
   // Ticks, and events for all replicas of a shard, reach this many in one iteration of the event
   // loop. The simulator lowers it.
   std::size_t replica_batch_size = 32;
+  // An idle replica needs no visit. As a safeguard, a shard still activates this many in each
+  // second, but none more than once in a quiescent interval. The simulator also sets it to 0.
+  std::size_t idle_audit_rate = 50;
   // A larger snapshot is encoded and decoded off the event loop. The simulator lowers it.
   std::size_t max_inline_snapshot_size = 32 << 10;
 };

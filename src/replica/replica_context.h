@@ -1,5 +1,6 @@
 #pragma once
 
+#include "io/running_clock.h"
 #include "replica/checkpoint/snapshot_scheduler.h"
 #include "replica/options.h"
 #include "replica/statistics.h"
@@ -55,11 +56,15 @@ struct ReplicaContext {
   std::size_t max_command_size = 0;
   // Until this time, the topic settings count as confirmed by the control group.
   MonotonicTime settings_deadline = MonotonicTime::min();
+  // Each tick of the shard reads it, so it also runs for the replicas that get none.
+  io::RunningClock running_clock{loop, 3 * options.replica.get_quiescent_interval()};
   SnapshotScheduler snapshots{loop};
   // Paces the handovers to preferred primaries.
   Pacer handovers;
   // The running replicas, as of the last tick.
   std::size_t replica_count = 0;
+  // Counts the failures and returns of nodes. A replica that has missed one takes a tick first.
+  std::uint32_t liveness_generation = 0;
   // Set while the disk may be an old copy that the control group has not checked. Until this time,
   // only the control group's replica may lead.
   std::optional<MonotonicTime> disk_check_deadline;

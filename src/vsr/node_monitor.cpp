@@ -11,16 +11,23 @@ void NodeMonitor::record_message(NodeId node) {
   has_changed_ |= std::exchange(found->second.has_failed, false);
 }
 
-bool NodeMonitor::has_node_failed(NodeId node) {
+void NodeMonitor::record_reset(NodeId node) {
+  if (const auto found = nodes_.find(node); found != nodes_.end()) found->second.has_failed = true;
+}
+
+bool NodeMonitor::has_node_failed(NodeId node) { return get_state(node).has_failed; }
+
+NodeMonitor::NodeState& NodeMonitor::get_state(NodeId node) {
   NodeState& state = nodes_.try_emplace(node, NodeState{.message_tick = tick_}).first->second;
   state.query_tick = tick_;
-  return state.has_failed;
+  return state;
 }
 
 bool NodeMonitor::handle_tick() {
   ++tick_;
   std::erase_if(nodes_, [this](const auto& node) {
-    return tick_ - node.second.query_tick > kReplicaTimeoutFactor * timeout_ticks_;
+    return node.second.watcher_count == 0 &&
+           tick_ - node.second.query_tick > kReplicaTimeoutFactor * timeout_ticks_;
   });
   for (auto& [node, state] : nodes_) {
     if (tick_ - state.message_tick <= timeout_ticks_) continue;

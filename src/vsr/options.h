@@ -11,7 +11,9 @@ namespace vrlog::vsr {
 // How often the host calls Replica::handle_tick and Replica::collect_heartbeats.
 inline constexpr Duration kTickInterval = 50ms;
 inline constexpr Duration kHeartbeatInterval = 100ms;
-// A quiescent replica needs both calls only once in this many failure timeouts.
+// A replica whose last heartbeats are older than this many failure timeouts is not quiescent, so a
+// peer's heartbeat makes the host send new ones. Release 1.5.0 expects them, and sends its own, at
+// this interval.
 inline constexpr int kQuiescentIntervalFactor = 4;
 // On a node that has not failed, a replica may be silent, or take to start its view, for this many
 // failure timeouts. Such a node is usually overloaded, and a view change would add to its load.
@@ -37,6 +39,8 @@ struct ReplicaOptions {
   // An Entries message ends with the entry that reaches this many bytes.
   std::size_t fetch_window_size = 1 << 20;
   format::VersionRange readable_versions = format::kSupportedVersions;
+
+  Duration get_quiescent_interval() const { return kQuiescentIntervalFactor * failure_timeout; }
 };
 
 }  // namespace vrlog::vsr

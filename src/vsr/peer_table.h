@@ -31,6 +31,8 @@ struct Peer {
   std::uint64_t nonce = 0;
   std::uint64_t first_nonce = 0;
   MonotonicTime receive_time;
+  // The same on the host's clock, which continues while the replica has no events.
+  MonotonicTime receive_host_time;
   // The last time that the peer reported that it cannot acknowledge.
   std::optional<MonotonicTime> stall_time;
   // The connection was reset, or the peer or its node has timed out.

@@ -78,7 +78,10 @@ Result<> Replica::handle_frame(NodeId sender, const format::Frame& frame, Monoto
     }
   }));
   // A heartbeat can wait behind other frames of a busy connection.
-  if (Peer* peer = peers_.find_peer(sender); peer != nullptr && result) peer->receive_time = now_;
+  if (Peer* peer = peers_.find_peer(sender); peer != nullptr && result) {
+    peer->receive_time = now_;
+    peer->receive_host_time = now;
+  }
   finish_normal_event();
   return result;
 }
@@ -110,14 +113,24 @@ void Replica::detect_failed_peers() {
 
 bool Replica::is_quiescent() const {
   const Op head = log_.get_head().op;
+  const Duration interval = options_.get_quiescent_interval();
   const auto needs_ticks = [&](const Peer& peer) {
     if (peer.has_failed) return !peer.member_incarnation;
-    return !peer.is_connected_member() || (is_primary() && peer.stream.acknowledged != head);
+    // A running peer answers within one interval. Only ticks time out one that does not.
+    return !peer.is_connected_member() || host_time_ - peer.receive_host_time > 2 * interval ||
+           (is_primary() && peer.stream.acknowledged != head);
   };
-  return is_operating() && is_member() && applied_ == head && current_.primary_head <= head &&
-         writes_.is_idle() && !announced_.requests_view_change &&
+  return host_time_ - heartbeat_host_time_ < interval && is_operating() && is_member() &&
+         applied_ == head && current_.primary_head <= head && writes_.is_idle() &&
+         !announced_.requests_view_change &&
          (!is_primary() || announced_.candidacy == Candidacy::kEligible) &&
          peers_.count_peers(needs_ticks) == 0;
+}
+
+bool Replica::has_failed_peer_on_live_node() const {
+  return std::ranges::any_of(peers_, [this](const Peer& peer) {
+    return peer.has_failed && !effects_.has_node_failed(peer.node);
+  });
 }
 
 void Replica::handle_entries_durable(std::size_t entry_count, MonotonicTime now) {

@@ -51,9 +51,13 @@ class Replica {
   void collect_heartbeats(MonotonicTime now,
                           absl::FunctionRef<void(NodeId, const Heartbeat&)> add_heartbeat);
   void handle_tick(MonotonicTime now);
-  // No timeout is running that needs every tick. Any later event but handle_heartbeat ends that for
-  // at least one heartbeat interval.
+  // As of the last event, no timeout is running, and heartbeats have recently passed to and from
+  // each peer that has not failed. The host may then omit ticks and heartbeats until the next
+  // event, and after handle_heartbeat too if this still holds.
   bool is_quiescent() const;
+  // Whether a peer has failed although its node has not. The NodeMonitor will not report its
+  // return, so the host keeps sending heartbeats.
+  bool has_failed_peer_on_live_node() const;
   // The oldest entry_count incomplete Effects::write_entry calls are durable. One PrepareOk
   // acknowledges them all.
   void handle_entries_durable(std::size_t entry_count, MonotonicTime now);
@@ -508,6 +512,8 @@ class Replica {
   LeadershipPolicy leadership_{membership_, peers_};
   Announcement announced_;
   std::uint64_t heartbeat_sequence_ = 0;
+  // The host's time of the last collect_heartbeats.
+  MonotonicTime heartbeat_host_time_;
   std::optional<StateDigest> digest_;
   ReplicaStatistics statistics_;
 };

@@ -7,12 +7,14 @@ namespace vrlog::vsr {
 void Replica::collect_heartbeats(MonotonicTime now,
                                  absl::FunctionRef<void(NodeId, const Heartbeat&)> add_heartbeat) {
   advance_clock(now);
+  heartbeat_host_time_ = now;
   for (const Peer& peer : peers_) add_heartbeat(peer.node, make_heartbeat(peer));
 }
 
 void Replica::receive_message(NodeId sender, const Heartbeat& heartbeat) {
   const auto [peer, needs_reply, has_rebooted] = peers_.record_heartbeat(sender, heartbeat, now_);
   if (peer == nullptr || get_fork()) return;
+  peer->receive_host_time = host_time_;
   needs_advance_ = true;
   if (heartbeat.is_sealed) mark_sealed();
   // After a wrong attestation, another boot can lead the same view with another log.

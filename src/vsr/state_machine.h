@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/result.h"
+#include "base/time.h"
 #include "format/entry.h"
 #include "format/features.h"
 #include "format/membership.h"
@@ -229,8 +230,11 @@ class StateMachine {
   virtual void handle_request(Request request, ReplyCallback on_reply) = 0;
   // Follows each series of handle_request calls, so that they can share one entry.
   virtual void flush_requests() {}
-  // Called about every 100 ms while leading.
+  // Called about every 100 ms while leading, except during get_idle_duration.
   virtual void handle_tick() {}
+  // Called while leading. Returns for how long handle_tick has nothing to do unless an entry, a
+  // request or a setting arrives.
+  virtual Duration get_idle_duration() const { return Duration::zero(); }
   // Called while leading, before each attempt at a planned handover.
   virtual void prepare_handover() {}
   // Called while leading, and never after a seal: every member has stored all applied entries.

@@ -76,6 +76,9 @@ Plan generate_plan(std::uint64_t seed, Random& random) {
   plan.network.reset_probability = choose_value(random, {0.0, 0.0, 0.002});
   plan.node = generate_node_options(plan.profile, random);
   plan.changes_shard_counts = seed % 3 != 1;
+  plan.has_idle_phases = seed % 7 == 3;
+  // The audit would hide an event that fails to activate an idle replica.
+  if (plan.has_idle_phases || seed % 5 < 3) plan.node.idle_audit_rate = 0;
   if (seed % 8 == 2) {
     plan.node.storage.should_always_overflow = true;
     plan.node.storage.stall_timeout = seed % 16 == 2 ? 1ms : 30ms;

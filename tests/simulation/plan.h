@@ -38,6 +38,8 @@ struct Plan {
   Duration max_fault_interval{};
   environment::NetworkOptions network;
   bool changes_shard_counts = false;
+  // The clients send only at random moments, between which the groups become idle.
+  bool has_idle_phases = false;
   // What all nodes have in common.
   node::NodeOptions node;
 

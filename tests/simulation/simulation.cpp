@@ -150,11 +150,40 @@ class Simulation {
     if (has_small_disks_) return exercise_small_disks(world_, plan_, cluster_);
     world_.run_for(random_.generate_duration({}, 200ms));
     for (std::uint32_t index = 0; index < plan_.fault_count; ++index) {
+      if (plan_.has_idle_phases && random_.generate_bool(0.4)) run_idle_phase();
       world_.run_for(random_.generate_duration(
           {}, random_.generate_bool(0.3) ? 5ms : plan_.max_fault_interval));
       injector_.inject_fault();
+      if (plan_.has_idle_phases) send_first_requests();
     }
     injector_.end_faults();
+    // No request may be needed to end the effects of a fault.
+    if (plan_.has_idle_phases && random_.generate_bool()) {
+      run_idle_phase();
+      injector_.finish_decommission();
+      wait_until_healthy();
+    }
+  }
+
+  void run_idle_phase() {
+    log_info("event=simulator_pauses_clients");
+    consumers_.clear();
+    for (Producer& producer : producers_) producer.stop_timer();
+    const Duration interval = plan_.node.replica.get_quiescent_interval();
+    world_.run_for(random_.generate_duration(interval / 4, 3 * interval));
+  }
+
+  void send_first_requests() {
+    if (random_.generate_bool(0.3)) random_.choose_element(producers_).append_batch();
+    if (!consumers_.empty() || !random_.generate_bool(0.3)) return;
+    consumers_.emplace_back(make_client_context(random_.choose_element(histories_)),
+                            plan_.retention_size > 0, 0.2);
+  }
+
+  void wait_until_healthy() {
+    cluster_.repeat_admin_call("cluster.status", json::object(), [](const Result<json>& status) {
+      return status && status->at("is_healthy") == true && status->at("moving_group_count") == 0;
+    });
   }
 
   void check_recovery() {
@@ -177,9 +206,7 @@ class Simulation {
             "no progress: group={} is readable up to offset={}, expected {}; {}",
             history.get_group(), consumer.get_next_offset(), end, consumer.get_last_failure());
     }
-    cluster_.repeat_admin_call("cluster.status", json::object(), [](const Result<json>& status) {
-      return status && status->at("is_healthy") == true && status->at("moving_group_count") == 0;
-    });
+    wait_until_healthy();
     // A replica that its group no longer needs is deleted. This samples one node.
     cluster_.repeat_admin_call("node.status", json::object(), [](const Result<json>& status) {
       return status && std::ranges::none_of(status->at("replicas"), [](const json& replica) {

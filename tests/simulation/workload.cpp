@@ -38,7 +38,7 @@ void Producer::append_batch() {
 }
 
 void Producer::finish_appending() {
-  append_timer_->cancel_timer();
+  stop_timer();
   is_finishing_ = has_last_batch_pending_ = true;
   append_batch();
 }

@@ -15,6 +15,8 @@ class Producer final : public KafkaClient {
 
   // Queues a batch, unless the window is full.
   void append_batch();
+  // Afterwards only append_batch and finish_appending queue a batch.
+  void stop_timer() { append_timer_->cancel_timer(); }
   // Sends one last batch once the window has room.
   void finish_appending();
   bool is_finished() const { return is_finishing_ && !has_last_batch_pending_ && batches_.empty(); }

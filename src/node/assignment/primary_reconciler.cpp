@@ -59,6 +59,7 @@ std::size_t count_members(const std::vector<vsr::ReplicaProgress>& progress,
 void PrimaryReconciler::reconcile_group(const control::ClusterMetadata& metadata,
                                         const control::LeaderInfo* known_leader,
                                         MonotonicTime now) {
+  idle_duration_ = Duration::max();
   const Progress progress = replica_.get_protocol().get_progress();
   const bool lacks_majority = count_members(progress, &vsr::ReplicaProgress::is_reachable) <
                               replica_.get_protocol().get_membership().get_majority_size();
@@ -69,6 +70,7 @@ void PrimaryReconciler::reconcile_group(const control::ClusterMetadata& metadata
   const control::Assignment* assignment = metadata.find_assignment(group);
   if (assignment == nullptr || assignment->target_nodes.empty()) return;
   reconcile_digests(metadata, progress, now);
+  if (assignment->membership != replica_.get_protocol().get_membership()) limit_idle_duration();
   if (is_assigned_epoch_lost(*assignment)) {
     propose_members(replica_.get_protocol().get_membership().members);
   } else if (assignment->membership.epoch == replica_.get_protocol().get_membership().epoch) {
@@ -125,8 +127,9 @@ void PrimaryReconciler::reconcile_members(const control::Assignment& assignment,
       replica_.get_protocol().get_applied_state().membership.epoch < membership.epoch ||
       (assignment.has_abandoned_move && !assignment.is_moving()) ||
       (known_leader != nullptr && known_leader->leader_epoch > get_reported_epoch());
-  if (!(has_learner || assignment.is_moving() || needs_new_epoch) || !replica_.can_propose())
-    return;
+  if (!has_learner && !assignment.is_moving() && !needs_new_epoch) return;
+  limit_idle_duration();
+  if (!replica_.can_propose()) return;
   std::vector<format::Member> members =
       choose_members(assignment.target_nodes, membership, progress);
   if (members.empty() || !may_adopt_members(members, progress)) {
@@ -170,6 +173,7 @@ void PrimaryReconciler::rewrite_sole_state() {
 
 void PrimaryReconciler::reconcile_format(FormatVersion version) {
   const FormatVersion current_version = replica_.get_protocol().get_format_version();
+  if (version != current_version) limit_idle_duration();
   // A group reports only what blocks the next lower version.
   version = std::max(version, current_version - 1);
   // A primary that skips lost leader epochs does not lead yet, and a later format needs only one
@@ -291,10 +295,14 @@ void PrimaryReconciler::propose_due_digest(const Progress& progress, MonotonicTi
   const Duration retry_interval =
       kDigestRetryInterval + replica::compute_transfer_time(size, kMinDigestRate);
   const bool is_awaited = needs_digests(progress);
-  const bool is_due =
-      is_awaited ? digest_op_ == Op{} || now - digest_time_ >= retry_interval
-                 : protocol.get_applied_id().op > digest_op_ && now - digest_time_ >= interval;
-  if (!is_due || !can_compare_digests(progress) || !replica_.can_propose()) {
+  Duration delay = Duration::max();
+  if (is_awaited) {
+    delay = digest_op_ == Op{} ? Duration::zero() : digest_time_ + retry_interval - now;
+  } else if (protocol.get_applied_id().op > digest_op_) {
+    delay = digest_time_ + interval - now;
+  }
+  if (delay > Duration::zero() || !can_compare_digests(progress) || !replica_.can_propose()) {
+    if (can_compare_digests(progress)) limit_idle_duration(delay);
     // The times that pass while a member is absent must not all be used when it returns.
     if (reserved_digest_time_ && now - *reserved_digest_time_ > kDigestRetryInterval)
       reserved_digest_time_.reset();
@@ -332,12 +340,17 @@ void PrimaryReconciler::reconcile_primary(const control::NodeInfo* preferred,
                                  peer.is_caught_up && peer.is_willing_to_lead;
                         });
   if (!is_ready) {
+    // The heartbeat with which a preferred member has become willing may have been lost.
+    if (preferred != nullptr && preferred->id != options_.node_id && preferred->can_lead() &&
+        !context_.owner.has_node_failed(preferred->id))
+      limit_idle_duration();
     preferred_ready_since_.reset();
     reserved_handover_time_.reset();
     return;
   }
   if (!preferred_ready_since_) preferred_ready_since_ = now;
   if (!wait_until(*preferred_ready_since_ + delay, now)) return;
+  limit_idle_duration();
   // The next primary would start the comparison again.
   if (digest_state_ == DigestState::kPending && are_all_members_caught_up(progress) &&
       now < *preferred_ready_since_ + kMaxDigestWait) {
@@ -381,7 +394,13 @@ std::optional<control::GroupReport> PrimaryReconciler::take_report(MonotonicTime
         now + std::max<Duration>(1s, kSizeReportIntervalPerReplica *
                                          static_cast<std::int64_t>(context_.replica_count));
     report.stored_size = records->get_stored_size();
+  } else if (records != nullptr && report.stored_size != records->get_stored_size()) {
+    limit_idle_duration(next_size_report_time_ - now);
   }
+  const auto is_lagging = [](const vsr::ReplicaProgress& peer) {
+    return peer.is_reachable && !peer.is_caught_up;
+  };
+  if (std::ranges::any_of(progress, is_lagging)) limit_idle_duration();
   if (report == report_) return std::nullopt;
   report_ = report;
   return report;

@@ -24,12 +24,17 @@ class PrimaryReconciler {
   std::optional<control::GroupReport> take_report(MonotonicTime now);
   // Whether reconcile_group needs every tick.
   bool has_running_timer() const { return isolated_since_ || removal_check_; }
+  // See GroupFollower::get_idle_duration. It omits the calls that wait_until has scheduled.
+  Duration get_idle_duration() const { return idle_duration_; }
   // The control group has forgotten the last report.
   void reset_report() { report_ = {}; }
 
  private:
   using Progress = std::vector<vsr::ReplicaProgress>;
 
+  void limit_idle_duration(Duration duration = Duration::zero()) {
+    idle_duration_ = std::min(idle_duration_, duration);
+  }
   LeaderEpoch get_reported_epoch() const;
   bool is_assigned_epoch_lost(const control::Assignment& assignment) const;
   void reconcile_members(const control::Assignment& assignment,
@@ -54,6 +59,8 @@ class PrimaryReconciler {
   const NodeOptions& options_;
   replica::HostedReplica& replica_;
   control::GroupReport report_;
+  // Each step that has not reached its goal lowers it.
+  Duration idle_duration_{};
   MonotonicTime next_size_report_time_ = MonotonicTime::min();
   std::optional<MonotonicTime> isolated_since_;
   std::optional<MonotonicTime> preferred_ready_since_;

@@ -68,6 +68,19 @@ void Checkpointer::handle_tick(MonotonicTime now) {
   }
 }
 
+Duration Checkpointer::get_idle_duration(MonotonicTime now) const {
+  const bool has_work =
+      unsaved_command_size_ > 0 || context_.store.has_carried_records(replica_.get_group());
+  return has_work ? next_checkpoint_time_ - now : Duration::max();
+}
+
+void Checkpointer::record_applied_command(std::size_t size) {
+  // An idle replica has had no tick that would have started the next interval.
+  if (unsaved_command_size_ == 0 && next_checkpoint_time_ <= context_.loop.get_monotonic_time())
+    start_interval(context_.options.checkpoint_interval);
+  unsaved_command_size_ += size;
+}
+
 void Checkpointer::cancel_checkpoints() {
   lifetime_.reset();
   start_timer_.reset();

@@ -34,8 +34,10 @@ class Checkpointer {
   void continue_chain(CheckpointChain chain);
 
   void handle_tick(MonotonicTime now);
+  // Returns for how long handle_tick has nothing to do unless a command is applied.
+  Duration get_idle_duration(MonotonicTime now) const;
   // Only a command is worth a periodic checkpoint. Other entries are few and quick to replay.
-  void record_applied_command(std::size_t size) { unsaved_command_size_ += size; }
+  void record_applied_command(std::size_t size);
   // Whether a checkpoint would write a large snapshot to save fewer bytes of entries. One that only
   // shortens the next boot is then omitted.
   bool is_replay_cheaper() const;

@@ -356,6 +356,7 @@ void HostedReplica::checkpoint_loaded_snapshot(ReplicaSnapshot snapshot) {
 
 void HostedReplica::handle_tick(MonotonicTime now) {
   if (is_closed()) return;
+  liveness_generation_ = context_.liveness_generation;
   replica_.handle_tick(now);
   advance_replica();
 }
@@ -397,6 +398,16 @@ bool HostedReplica::deactivate_replica() {
   return !is_active_;
 }
 
+Duration HostedReplica::get_idle_duration(MonotonicTime now) const {
+  const bool is_primary = replica_.get_role() == vsr::Role::kPrimary;
+  if (is_primary != is_leading() || has_refused_proposal_ || state_repair_.is_pending() ||
+      replica_.has_failed_peer_on_live_node() || replica_.is_loss_confirmed()) {
+    return Duration::zero();
+  }
+  return std::min(checkpointer_.get_idle_duration(now),
+                  is_primary ? machine_->get_idle_duration() : Duration::max());
+}
+
 void HostedReplica::schedule_advance() {
   activate_replica();
   advance_call_.schedule_call();
@@ -415,6 +426,9 @@ void HostedReplica::update_witness() {
 }
 
 void HostedReplica::advance_replica() {
+  // A request or a peer's message does not wait for the sweep that reports a failed node.
+  if (liveness_generation_ != context_.liveness_generation && !is_closed())
+    return handle_tick(get_time());
   if (replica_.get_fork() && !is_closed()) {
     if (!is_installing()) transfer_.reset();
     fork_monitor_->store_fork();

@@ -45,6 +45,9 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   void activate_replica();
   // Returns true, and ends the active state, if the replica is quiescent.
   bool deactivate_replica();
+  bool is_active() const { return is_active_; }
+  // Returns for how long an inactive replica needs no tick unless an event arrives.
+  Duration get_idle_duration(MonotonicTime now) const;
   void handle_wal_progress(storage::WalSequence durable_sequence);
   void handle_request(RoutedRequest& request, ReplyAddress reply_address, AdmissionPacer& pacer);
   // Applies entries and admits requests at the end of this iteration.
@@ -235,6 +238,8 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   std::vector<Task> seal_waiters_;
   std::set<NodeId> fenced_nodes_;
   std::uint32_t period_count_ = 0;
+  // ReplicaContext::liveness_generation at the last tick.
+  std::uint32_t liveness_generation_ = context_.liveness_generation;
   std::uint32_t pending_archive_count_ = 0;
   bool is_active_ = false;
   bool is_isolated_ = false;

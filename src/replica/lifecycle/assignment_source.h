@@ -42,6 +42,9 @@ class GroupFollower {
   virtual void reconcile_primary(HostedReplica& replica) = 0;
   // Whether reconcile_primary needs every tick.
   virtual bool has_running_timer() const = 0;
+  // Returns for how long after its last call reconcile_primary has nothing to do, unless the
+  // replica has an event or the metadata changes.
+  virtual Duration get_idle_duration() const = 0;
   // Reports a group that the replica leads to the control group, or withdraws that report.
   virtual void report_group(const HostedReplica& replica) = 0;
   // Precedes the destruction of the replica.

@@ -169,7 +169,7 @@ void ReplicaSet::perform(GroupId group, step::Archive step) {
   const auto on_archived = [this, group] {
     log_info("event=fork_resolved group={} outcome=archived", group);
     ReplicaSlot& slot = slots_.at(group);
-    slot.state = SlotState::kUnusable;
+    mark_unusable(group);
     const bool is_confirmed = std::exchange(slot.is_archiving_confirmed, false);
     if (!is_closing_)
       plan_and_perform_step(

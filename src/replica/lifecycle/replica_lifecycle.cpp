@@ -61,7 +61,7 @@ Result<> ReplicaSet::open_replica(vsr::BootState boot,
 }
 
 void ReplicaSet::keep_unusable_replica(const storage::RecoveredReplica& replica) {
-  slots_[replica.group].state = SlotState::kUnusable;
+  mark_unusable(replica.group);
   slots_[replica.group].is_moved = replica.is_moved;
   get_unusable_segments(replica.group).allow_salvage(replica);
 }
@@ -153,6 +153,8 @@ void ReplicaSet::close_replica(GroupId group, Task on_closed) {
   running_groups_.erase(group);
   ticks_.set_needs_every_tick(group, false);
   cache_budget_.remove_group(group);
+  activity_.remove_group(group);
+  watch_members(slot, {});
   if (slot.replica) {
     slot.replica->close_replica();
     closed_totals_.add_counters(slot.replica->get_protocol().get_statistics());

@@ -116,24 +116,18 @@ bool ReplicaSet::is_peer_rejoining(NodeId node) const {
   return sweep != peer_sweeps_.end() && sweep->second.is_running();
 }
 
-// Only the groups that have lost their primary need the event at once.
 void ReplicaSet::handle_peer_reset(NodeId node) {
-  const auto send_reset = [node](HostedReplica& replica) {
-    replica.send_event([node](vsr::Replica& protocol, MonotonicTime now) {
+  // Each failed attempt to connect reports another reset.
+  if (!reset_nodes_.insert(node).second && running_.size() > batch_size_) return;
+  monitor_.record_reset(node);
+  ++context_.liveness_generation;
+  const auto send_reset = [=, this](GroupId group) {
+    if (!reset_nodes_.contains(node)) return;
+    find_replica(group)->send_event([node](vsr::Replica& protocol, MonotonicTime now) {
       protocol.handle_peer_reset(node, now);
     });
   };
-  // Each failed attempt to connect reports another reset.
-  if (!reset_nodes_.insert(node).second && running_.size() > batch_size_) return;
-  get_peer_sweep(node).start_sweep(
-      [=, this](GroupId group) {
-        if (reset_nodes_.contains(node)) send_reset(*find_replica(group));
-      },
-      kLocalSweepSpeedup);
-  if (!get_peer_sweep(node).is_running()) return;
-  for_each_replica([&](HostedReplica& replica) {
-    if (replica.get_primary() == node || replica.get_primary() == NodeId{}) send_reset(replica);
-  });
+  get_peer_sweep(node).start_sweep(send_reset, 1, list_busy_groups_without_primary());
 }
 
 void ReplicaSet::set_draining(bool is_draining) {

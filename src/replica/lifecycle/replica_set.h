@@ -9,6 +9,7 @@
 #include <ranges>
 
 #include "replica/lifecycle/replica_slot.h"
+#include "replica/schedule/activity_ranking.h"
 #include "replica/schedule/entry_cache_budget.h"
 #include "replica/schedule/group_sweep.h"
 #include "replica/schedule/group_timers.h"
@@ -154,7 +155,9 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   void set_draining(bool is_draining);
   // Call it when AssignmentSource::is_excluded_from_leading may have changed.
   void update_willingness();
-  void activate_all_replicas();
+  // Runs GroupFollower::reconcile_primary for each primary, in a sweep.
+  void reconcile_primaries();
+  void activate_all_replicas() { reconcile_primaries(); }
   std::vector<NodeId> list_heartbeat_peers() const { return monitor_.list_nodes(); }
   void set_max_command_size(std::size_t size) { context_.max_command_size = size; }
 
@@ -211,7 +214,20 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
 
   // replica_ticks.cpp
   void visit_group(GroupId group, TickScheduler::Duties duties, MonotonicTime now);
-  void activate_next_replicas();
+  void audit_idle_replicas();
+  void update_cache_share();
+  void watch_members(ReplicaSlot& slot, const format::Membership& membership);
+  // Arranges the next activation of a running replica that is inactive.
+  void schedule_idle_timer(GroupId group, ReplicaSlot& slot, MonotonicTime now);
+  void schedule_wake(GroupId group, ReplicaSlot& slot, MonotonicTime time);
+  void handle_wake_timer(GroupId group);
+  // Keeps reconciling the slot for as long as it is unusable.
+  void mark_unusable(GroupId group);
+  void handle_liveness_change();
+  // Returns the busy groups whose running replica satisfies predicate, the busiest first.
+  std::vector<GroupId> list_busy_groups(
+      absl::FunctionRef<bool(const HostedReplica&)> predicate) const;
+  std::vector<GroupId> list_busy_groups_without_primary();
   void reconcile_slot(GroupId group, ReplicaSlot& slot, MonotonicTime now);
   void reconcile_primary(GroupId group) override;
   bool awaits_peer_sweep(const HostedReplica& replica, NodeId node) const;
@@ -261,8 +277,9 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   vsr::NodeMonitor monitor_{static_cast<std::uint64_t>(context_.options.replica.failure_timeout /
                                                        context_.options.tick_interval)};
   std::map<GroupId, ReplicaSlot> slots_;
-  // Where activate_next_replicas continues.
-  GroupId last_activated_group_;
+  // Where audit_idle_replicas continues, and how many groups are due there.
+  GroupId last_audited_group_;
+  double due_audit_count_ = 0;
   absl::flat_hash_map<GroupId, RunningReplica> running_;
   // The keys of running_.
   absl::btree_set<GroupId> running_groups_;
@@ -270,7 +287,11 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   std::unique_ptr<io::Timer> willingness_timer_ =
       context_.loop.create_timer([this] { sweep_willingness(); });
   GroupSweep closing_sweep_{context_.loop, running_groups_, batch_size_};
-  GroupSweep activation_sweep_{context_.loop, running_groups_, 16 * batch_size_};
+  GroupSweep liveness_sweep_{context_.loop, running_groups_, batch_size_};
+  GroupSweep primary_sweep_{context_.loop, running_groups_, 3 * batch_size_};
+  GroupTimers wake_timers_{context_.loop, batch_size_,
+                           std::bind_front(&ReplicaSet::handle_wake_timer, this)};
+  ActivityRanking activity_;
   GroupTimers reconciliation_timers_{context_.loop, batch_size_,
                                      [this](GroupId group) { reconcile_primary(group); }};
   std::map<NodeId, GroupSweep> peer_sweeps_;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <memory>
 
 #include "replica/host/hosted_replica.h"
@@ -38,6 +40,10 @@ struct ReplicaSlot {
   std::unique_ptr<GroupFollower> follower;
   std::unique_ptr<UnusableSegments> unusable_segments;
   Departure departure;
+  // The earliest pending timer that activates an idle replica or reconciles an unusable one.
+  MonotonicTime wake_time = MonotonicTime::max();
+  // The members that the NodeMonitor watches for this replica.
+  absl::InlinedVector<NodeId, 4> watched_nodes;
   // See ReplicaOwner::set_needs_repair.
   bool needs_repair = false;
   // The replica has needed repair since a time at which it did not lead. A primary that finds

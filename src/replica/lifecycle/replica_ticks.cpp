@@ -11,9 +11,8 @@ constexpr std::uint32_t kTicksPerProblemReport = 10;
 ReplicaSet::HeartbeatsByNode ReplicaSet::handle_tick(MonotonicTime now) {
   if (is_closing_) return {};
   context_.replica_count = running_.size();
-  if (monitor_.handle_tick()) {
-    activate_all_replicas();
-  }
+  context_.running_clock.get_monotonic_time();
+  if (monitor_.handle_tick()) handle_liveness_change();
   isolated_tick_count_ =
       !monitor_.list_nodes().empty() && has_peers() ? isolated_tick_count_ + 1 : 0;
   if (context_.disk_check_deadline && *context_.disk_check_deadline <= now) {
@@ -21,13 +20,12 @@ ReplicaSet::HeartbeatsByNode ReplicaSet::handle_tick(MonotonicTime now) {
     for_each_replica(std::mem_fn(&HostedReplica::schedule_advance));
   }
   const TickScheduler::Duties duties = ticks_.get_next_duties();
-  if (duties.should_reconcile) activate_next_replicas();
+  audit_idle_replicas();
   ticks_.start_tick(running_.size(), now);
   if (duties.should_send_heartbeats) {
     for (const NodeId node : monitor_.list_nodes()) heartbeats_.try_emplace(node);
   }
-  if (duties.should_reconcile)
-    context_.entry_cache_share = cache_budget_.update_share(slots_.size());
+  if (duties.should_reconcile) update_cache_share();
   if (++tick_count_ % kTicksPerProblemReport == 0) report_problems();
   return std::exchange(heartbeats_, {});
 }
@@ -52,6 +50,8 @@ void ReplicaSet::visit_group(GroupId group, TickScheduler::Duties duties, Monoto
   if (duties.should_reconcile && replica->get_type().has_records() &&
       !slot.follower->has_running_timer() && replica->deactivate_replica()) {
     ticks_.deactivate_group(group);
+    watch_members(slot, replica->get_protocol().get_membership());
+    schedule_idle_timer(group, slot, now);
   }
 }
 
@@ -75,22 +75,10 @@ bool ReplicaSet::has_peers() const {
   });
 }
 
-void ReplicaSet::activate_all_replicas() {
-  constexpr std::int64_t kSpeedup = 100;
-  activation_sweep_.start_sweep([this](GroupId group) { find_replica(group)->activate_replica(); },
-                                kSpeedup);
-}
-
-// Activates every replica once in each quiescent interval, an equal number at each call.
-void ReplicaSet::activate_next_replicas() {
-  const std::size_t call_count = ticks_.get_activation_period();
-  auto slot = slots_.upper_bound(last_activated_group_);
-  for (std::size_t count = 0; count * call_count < slots_.size(); ++count, ++slot) {
-    if (slot == slots_.end()) slot = slots_.begin();
-    last_activated_group_ = slot->first;
-    if (slot->second.state == SlotState::kRunning) slot->second.replica->activate_replica();
-    if (slot->second.state == SlotState::kUnusable) reconcile_replica(slot->first);
-  }
+void ReplicaSet::update_cache_share() {
+  context_.entry_cache_share = cache_budget_.update_share(slots_.size());
+  for (const GroupId group : cache_budget_.take_oversized_groups())
+    find_replica(group)->activate_replica();
 }
 
 void ReplicaSet::reconcile_slot(GroupId group, ReplicaSlot& slot, MonotonicTime now) {
@@ -98,18 +86,26 @@ void ReplicaSet::reconcile_slot(GroupId group, ReplicaSlot& slot, MonotonicTime 
   ticks_.set_needs_every_tick(group, !replica.get_type().has_records() ||
                                          replica.get_protocol().get_role() == vsr::Role::kLearner);
   replica.run_periodic_tasks(now);
-  cache_budget_.record_size(group, replica.get_protocol().get_cache_size());
+  const vsr::Replica& protocol = replica.get_protocol();
+  cache_budget_.record_size(group, protocol.get_cache_size());
+  activity_.record_position(group, protocol.get_commit_id().op, protocol.get_commit_end_offset(),
+                            now);
   if (!replica.is_voting()) nonvoting_groups_.insert(group);
   slot.follower->run_periodic_tasks(replica);
   const TickedCopy facts = slot.get_tick_facts();
   perform_step(group, plan_lifecycle_step(facts));
-  if (facts.is_primary) reconcile_primary(group);
+  if (facts.is_primary && !is_closing_ && running_.contains(group))
+    slot.follower->reconcile_primary(replica);
 }
 
 void ReplicaSet::reconcile_primary(GroupId group) {
   const auto found = running_.find(group);
   if (found == running_.end() || is_closing_) return;
-  found->second.slot->follower->reconcile_primary(*found->second.replica);
+  const auto [replica, slot] = found->second;
+  slot->follower->reconcile_primary(*replica);
+  if (replica->is_active()) return;
+  if (slot->follower->has_running_timer()) return replica->activate_replica();
+  schedule_idle_timer(group, *slot, context_.loop.get_monotonic_time());
 }
 
 }  // namespace vrlog::replica

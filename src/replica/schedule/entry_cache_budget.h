@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <vector>
+
 #include "base/ids.h"
 
 namespace vrlog::replica {
@@ -32,9 +34,24 @@ class EntryCacheBudget {
     return share_;
   }
 
+  // Returns the groups above the limit once it has fallen by a quarter. Those that are idle would
+  // keep their entries.
+  std::vector<GroupId> take_oversized_groups() {
+    highest_share_ = std::max(highest_share_, share_);
+    if (share_ >= highest_share_ / 4 * 3) return {};
+    highest_share_ = share_;
+    std::vector<GroupId> groups;
+    for (const auto& [group, size] : sizes_) {
+      if (size > share_) groups.push_back(group);
+    }
+    return groups;
+  }
+
  private:
   const std::size_t total_size_;
   std::size_t share_;
+  // Since take_oversized_groups last returned groups.
+  std::size_t highest_share_ = 0;
   absl::flat_hash_map<GroupId, std::size_t> sizes_;
 };
 

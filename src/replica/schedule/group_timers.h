@@ -14,6 +14,7 @@ class GroupTimers {
   GroupTimers(io::EventLoop& loop, std::size_t batch_size, Function<void(GroupId)> on_expiry);
 
   void add_timer(GroupId group, MonotonicTime deadline);
+  void remove_timer(GroupId group, MonotonicTime deadline) { deadlines_.erase({deadline, group}); }
 
  private:
   void run_expired_timers();

@@ -39,12 +39,6 @@ TickScheduler::Duties TickScheduler::get_duties(std::uint32_t tick_count) const 
           .should_send_heartbeats = tick_count % ticks_per_heartbeat == 0};
 }
 
-std::size_t TickScheduler::get_activation_period() const {
-  return std::max<std::int64_t>(vsr::kQuiescentIntervalFactor * options_.replica.failure_timeout /
-                                    (kTicksPerReconciliation * options_.tick_interval),
-                                1);
-}
-
 void TickScheduler::start_tick(std::size_t replica_count, MonotonicTime now) {
   visit_groups(SIZE_MAX);
   callbacks_.finish_batch();

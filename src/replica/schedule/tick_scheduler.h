@@ -34,8 +34,6 @@ class TickScheduler {
   void start_tick(std::size_t replica_count, MonotonicTime now);
   // Those of the tick that start_tick begins next.
   Duties get_next_duties() const { return get_duties(tick_count_ + 1); }
-  // Returns in how many reconciliations every quiescent replica must be activated once.
-  std::size_t get_activation_period() const;
 
  private:
   Duties get_duties(std::uint32_t tick_count) const;

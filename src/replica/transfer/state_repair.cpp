@@ -2,6 +2,11 @@
 
 namespace vrlog::replica {
 
+bool StateRepair::is_pending() const {
+  const auto digests = has_other_build_ ? protocol_.compare_digests() : std::nullopt;
+  return digests && !digests->mismatching_nodes.empty();
+}
+
 void StateRepair::review_digests() {
   if (!has_other_build_ || is_calling_) return;
   const std::optional<vsr::DigestComparison> digests = protocol_.compare_digests();

@@ -21,6 +21,8 @@ class StateRepair {
   StateOrigin get_origin() const { return {context_.options.build_id, has_other_build_}; }
   void adopt_origin(const StateOrigin& origin) { has_other_build_ = !is_own_build(origin); }
   void review_digests();
+  // Whether review_digests has found no donor yet for a state that needs one.
+  bool is_pending() const;
 
  private:
   bool is_own_build(const StateOrigin& origin) const {
