@@ -1,6 +1,6 @@
 #pragma once
 
-#include "io/running_clock.h"
+#include "io/clock.h"
 #include "partition/leadership_evidence.h"
 #include "partition/partition.h"
 #include "partition/partition_state.h"
@@ -15,7 +15,7 @@ struct Context {
   GroupId group;
   vsr::StateMachineHost& host;
   io::EventLoop& loop;
-  io::RunningClock clock;
+  const io::Clock& clock;
   storage::SegmentLog segments;
   TopicConfig config{.retention_ms = -1};
   PartitionState state;

@@ -18,11 +18,11 @@ namespace {
 class SegmentPartition final : public Partition, private storage::SegmentListener {
  public:
   SegmentPartition(GroupId group, std::string directory, vsr::StateMachineHost& host,
-                   storage::SegmentCache& cache, Duration max_tick_interval)
+                   storage::SegmentCache& cache, const io::Clock& clock)
       : context_{.group = group,
                  .host = host,
                  .loop = cache.get_loop(),
-                 .clock = io::RunningClock(cache.get_loop(), max_tick_interval),
+                 .clock = clock,
                  .segments = storage::SegmentLog(group, std::move(directory), cache, *this)} {}
 
   Result<> open_segments() override { return segments_.get_recovery().open_segments(); }
@@ -320,10 +320,8 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
 
 std::unique_ptr<Partition> create_partition(GroupId group, std::string directory,
                                             vsr::StateMachineHost& host,
-                                            storage::SegmentCache& cache,
-                                            Duration max_tick_interval) {
-  return std::make_unique<SegmentPartition>(group, std::move(directory), host, cache,
-                                            max_tick_interval);
+                                            storage::SegmentCache& cache, const io::Clock& clock) {
+  return std::make_unique<SegmentPartition>(group, std::move(directory), host, cache, clock);
 }
 
 Buffer get_entry_batches(const format::Entry& entry) {

@@ -42,12 +42,10 @@ class Partition : public vsr::StateMachine {
 };
 
 // Does no I/O. directory holds only segments, and must exist durably before a record is stored.
-// A longer interval between two ticks than max_tick_interval is a pause or a jump of the clock, and
-// does not age records or producers.
+// clock ages records and producers, so it should be an io::RunningClock.
 std::unique_ptr<Partition> create_partition(GroupId group, std::string directory,
                                             vsr::StateMachineHost& host,
-                                            storage::SegmentCache& cache,
-                                            Duration max_tick_interval = 6s);
+                                            storage::SegmentCache& cache, const io::Clock& clock);
 
 // Returns the batches that entry appends, if any.
 Buffer get_entry_batches(const format::Entry& entry);

@@ -13,6 +13,8 @@ struct MachineArguments {
   vsr::StateMachineHost& host;
   std::string segment_directory;
   storage::SegmentCache& segment_cache;
+  // It omits the pauses of the process.
+  const io::Clock& clock;
   // False for a new replica, whose segment_directory is empty.
   bool has_segments = false;
   // The checkpoint that the host loads next, if any.

@@ -150,7 +150,7 @@ class Benchmark {
 
  private:
   void create_replica() {
-    partition_ = create_partition(kGroup, options_.directory, host_, cache_);
+    partition_ = create_partition(kGroup, options_.directory, host_, cache_, *loop_);
     partition_->set_config({.segment_bytes = options_.segment_bytes});
   }
 

@@ -16,7 +16,6 @@ constexpr Duration kIdleDuration = 15s;
 FaultClusterOptions make_options() {
   FaultClusterOptions options;
   options.node_options.idle_audit_rate = 0;
-  options.node_options.storage.wal_size = 4 << 20;
   return options;
 }
 

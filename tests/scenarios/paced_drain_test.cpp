@@ -1,4 +1,4 @@
-#include "node_cluster.h"
+#include "fault_cluster.h"
 #include "replica/schedule/pacer.h"
 
 namespace vrlog::control {
@@ -38,10 +38,70 @@ TEST_F(ManyPrimaries, AreHandedOverInBatches) {
   EXPECT_TRUE(is_drained);
 }
 
-TEST_F(ManyPrimaries, FailOverWithoutPacing) {
-  cluster.get_node(2).kill_process();
-  cluster.world.run_for(40ms);
-  EXPECT_EQ(count_primaries(1) + count_primaries(3), 600);
+// A sweep reaches the partitions in the order of their indexes.
+class ManyIdlePrimaries : public testing::Test {
+ protected:
+  static constexpr int kPartitionCount = 400;
+  static constexpr int kBusyPartition = kPartitionCount - 1;
+
+  ManyIdlePrimaries() {
+    cluster.create_topic("wide", std::vector<NodeIds>(kPartitionCount, {3, 2, 1}));
+    cluster.retry_request(3, make_append("first", "wide", kBusyPartition));
+    cluster.run_for(5s);
+  }
+
+  static FaultClusterOptions make_options() {
+    FaultClusterOptions options;
+    options.node_options.idle_audit_rate = 0;
+    return options;
+  }
+
+  std::set<int> list_led_partitions(int node) {
+    std::set<int> partitions;
+    const Json status = cluster.call_admin(node, "node.status");
+    for (const Json& replica : status.at("replicas")) {
+      if (replica.at("topic") == "wide" && replica.at("role") == "primary")
+        partitions.insert(replica.at("partition").get<int>());
+    }
+    return partitions;
+  }
+
+  void expect_busy_partition_to_move_first() {
+    cluster.wait_until([&] { return !list_led_partitions(2).empty(); }, "a new primary");
+    cluster.run_for(10ms);
+    const std::set<int> partitions = list_led_partitions(2);
+    EXPECT_TRUE(partitions.contains(kBusyPartition));
+    EXPECT_LT(partitions.size(), kPartitionCount / 2);
+    cluster.run_for(200ms);
+    EXPECT_EQ(list_led_partitions(2).size(), kPartitionCount);
+  }
+
+  FaultCluster cluster{make_options()};
+};
+
+TEST_F(ManyIdlePrimaries, FailOverAfterBusyOneInCrash) {
+  cluster.kill_nodes({3});
+  expect_busy_partition_to_move_first();
+}
+
+TEST_F(ManyIdlePrimaries, FailOverAfterBusyOneInPowerLoss) {
+  cluster.power_off_nodes({3});
+  cluster.run_for(400ms);
+  expect_busy_partition_to_move_first();
+}
+
+TEST_F(ManyIdlePrimaries, AreHandedOverAfterBusyOne) {
+  TestNode& node = cluster.get_node(3);
+  node.process->get_loop().post_task(
+      [&] { node.node->drain_primaries(5s, [](const Result<>& /*result*/) {}); });
+  expect_busy_partition_to_move_first();
+}
+
+TEST_F(ManyIdlePrimaries, FailOverAtTheirFirstRequest) {
+  cluster.kill_nodes({3});
+  const Duration start_time = cluster.world.get_elapsed_time();
+  cluster.retry_request(1, make_append("first", "wide", kBusyPartition - 1));
+  EXPECT_LT(cluster.world.get_elapsed_time() - start_time, 40ms);
 }
 
 }  // namespace

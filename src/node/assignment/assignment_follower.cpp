@@ -59,7 +59,7 @@ void AssignmentFollower::apply_metadata(std::shared_ptr<const control::ClusterMe
     return previous && previous->find_node(node) != metadata_->find_node(node);
   };
   if (std::ranges::any_of(replicas_.list_heartbeat_peers(), has_changed)) {
-    replicas_.activate_all_replicas();
+    replicas_.reconcile_primaries();
   }
 }
 

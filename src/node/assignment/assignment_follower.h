@@ -82,7 +82,7 @@ class AssignmentFollower final : replica::AssignmentSource {
   TopicNameHistory topic_names_;
   ControlGroupType control_type_{dependencies_.node};
   CoordinatorGroupType coordinator_type_;
-  PartitionGroupType partition_type_{dependencies_.options};
+  PartitionGroupType partition_type_;
   // The last group in which a reconciliation has found the producer table full.
   GroupId full_producer_group_;
   // Of the running coordinators that have been the primary.

@@ -18,12 +18,9 @@ Result<std::unique_ptr<vsr::StateMachine>> CoordinatorGroupType::create_machine(
 
 Result<std::unique_ptr<vsr::StateMachine>> PartitionGroupType::create_machine(
     const replica::MachineArguments& arguments) const {
-  // A quiescent replica gets one tick in a third of this time.
-  const Duration max_tick_interval =
-      3 * vsr::kQuiescentIntervalFactor * options_.replica.failure_timeout;
   auto partition =
       partition::create_partition(arguments.group, arguments.segment_directory, arguments.host,
-                                  arguments.segment_cache, max_tick_interval);
+                                  arguments.segment_cache, arguments.clock);
   if (arguments.has_segments) TRY(partition->open_segments());
   if (arguments.checkpoint) partition->set_carried_runs(arguments.checkpoint->runs);
   return partition;

@@ -4,7 +4,6 @@
 
 #include "kafka/coordinator/coordinator.h"
 #include "node/node_services.h"
-#include "node/options.h"
 #include "replica/group_type.h"
 
 namespace vrlog::node {
@@ -40,8 +39,6 @@ class CoordinatorGroupType final : public replica::GroupType {
 // The partitions of users' topics. Their state machines are partition::Partition objects.
 class PartitionGroupType final : public replica::GroupType {
  public:
-  explicit PartitionGroupType(const NodeOptions& options) : options_(options) {}
-
   Result<std::unique_ptr<vsr::StateMachine>> create_machine(
       const replica::MachineArguments& arguments) const override;
   void close_machine(vsr::StateMachine& machine, Task on_closed) const override;
@@ -49,9 +46,6 @@ class PartitionGroupType final : public replica::GroupType {
   bool is_read(const vsr::Request& request) const override;
   Buffer get_entry_batches(const format::Entry& entry) const override;
   Offset get_low_watermark(const vsr::StateMachine& machine) const override;
-
- private:
-  const NodeOptions& options_;
 };
 
 }  // namespace vrlog::node

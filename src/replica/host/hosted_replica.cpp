@@ -60,6 +60,7 @@ Result<std::unique_ptr<HostedReplica>> HostedReplica::open_replica(
                                .host = *hosted,
                                .segment_directory = context.store.get_segment_directory(group),
                                .segment_cache = context.segment_cache,
+                               .clock = context.running_clock,
                                .has_segments = has_segments,
                                .checkpoint = checkpoint}));
   if (vsr::RecordStore* records = hosted->machine_->get_record_store()) {

@@ -150,9 +150,11 @@ void ReplicaSet::update_willingness() {
 }
 
 void ReplicaSet::sweep_willingness() {
-  willingness_sweep_.start_sweep([this](GroupId group) {
+  const auto send_event = [this](GroupId group) {
     send_willingness(*find_replica(group), is_willing_to_lead(slots_.at(group)));
-  });
+  };
+  willingness_sweep_.start_sweep(send_event, 1,
+                                 list_busy_groups(std::mem_fn(&HostedReplica::is_leading)));
 }
 
 void ReplicaSet::update_repair_willingness(ReplicaSlot& slot) {

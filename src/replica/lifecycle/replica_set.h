@@ -157,7 +157,6 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   void update_willingness();
   // Runs GroupFollower::reconcile_primary for each primary, in a sweep.
   void reconcile_primaries();
-  void activate_all_replicas() { reconcile_primaries(); }
   std::vector<NodeId> list_heartbeat_peers() const { return monitor_.list_nodes(); }
   void set_max_command_size(std::size_t size) { context_.max_command_size = size; }
 

@@ -122,9 +122,10 @@ class LocalRouter : public vsr::RequestRouter {
     if (replica.machine) return replica;
     const std::string directory = fmt::format("/{}", group);
     CHECK(loop_.get_disk().create_directory(directory));
-    replica.machine = group.topic == kConsumerGroupTopic
-                          ? make_coordinator(replica)
-                          : partition::create_partition(group, directory, replica.host, cache_);
+    replica.machine =
+        group.topic == kConsumerGroupTopic
+            ? make_coordinator(replica)
+            : partition::create_partition(group, directory, replica.host, cache_, loop_);
     replica.start_view();
     return replica;
   }

@@ -66,7 +66,7 @@ struct RoutingNode final : net::PeerHost, RequestHandler {
   }
 
   NodeOptions options;
-  PartitionGroupType group_type{options};
+  PartitionGroupType group_type;
   environment::Process& process;
   std::unique_ptr<net::PeerNetwork> network;
   net::PeerSender peers;

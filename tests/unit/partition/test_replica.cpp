@@ -34,7 +34,8 @@ void TestReplica::reopen_partition() {
   cache = std::make_unique<storage::SegmentCache>(
       machine.start_process().get_loop(), options,
       [this](std::size_t size) { reported_write_size += size; });
-  partition = create_partition(kGroup, kDirectory, host, *cache, max_tick_interval);
+  clock.emplace(cache->get_loop(), max_tick_interval);
+  partition = create_partition(kGroup, kDirectory, host, *cache, *clock);
   partition->set_config(config);
   ASSERT_TRUE(partition->open_segments());
   partition->set_carried_runs(carried_runs);

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "environment/world.h"
+#include "io/running_clock.h"
 #include "manual_host.h"
 #include "partition/record_batch.h"
 #include "partition/requests.h"
@@ -138,6 +139,7 @@ class TestReplica {
   std::vector<storage::RecordRun> carried_runs;
   ManualHost host;
   std::unique_ptr<storage::SegmentCache> cache;
+  std::optional<io::RunningClock> clock;
   std::unique_ptr<Partition> partition;
 };
 
