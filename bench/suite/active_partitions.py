@@ -1,43 +1,29 @@
 """Steady latency while thousands of partitions receive appends."""
 
 import time
-from collections import Counter
 from functools import partial
 
-from harness.admin_http import read_metrics
 from suite.cluster import VrlogCluster
 from suite.experiment import Experiment
 from suite.many_topics import start_cluster_with_topics
 from suite.processes import BenchmarkError
+from suite.server_metrics import MetricsMeter
 
 PARTITION_COUNTS = (1200, 10_000)
 WAL_SIZE = 128 << 20
 MAX_P99_MS = 5
 LAP_TIMEOUT_S = 300
-RATE_METRICS = {"checkpoints/s": "checkpoints", "checkpoint log syncs/s": "checkpoint_log_syncs",
-                "segment syncs/s": "segment_syncs"}
-
-
-def read_counters(cluster: VrlogCluster) -> Counter[str]:
-    """Returns the counters of node 1, each as the sum over its shards."""
-    address = cluster.get_addresses(2).split(",")[0]
-    counters: Counter[str] = Counter()
-    for sample, value in read_metrics(address).items():
-        if (name := sample.split("{")[0]).endswith("_total"):
-            counters[name.removeprefix("vrlog_").removesuffix("_total")] += int(value)
-    return counters
 
 
 def run_two_wal_laps(experiment: Experiment, cluster: VrlogCluster, prefix: str) -> None:
-    start_time, initial = time.monotonic(), read_counters(cluster)
+    meter = MetricsMeter(cluster)
     time.sleep(experiment.duration_s)
-    while (counts := read_counters(cluster) - initial)["wal_written_bytes"] < 2 * WAL_SIZE:
-        if time.monotonic() - start_time > experiment.duration_s + LAP_TIMEOUT_S:
+    while (delta := meter.measure_delta()).get_count_per_node("wal_written_bytes") < 2 * WAL_SIZE:
+        if delta.duration_s > experiment.duration_s + LAP_TIMEOUT_S:
             raise BenchmarkError(f"two WAL laps took more than timeout={LAP_TIMEOUT_S} s")
         time.sleep(10)
-    for label, name in RATE_METRICS.items():
-        if name in initial:
-            experiment.record_value(prefix + label, counts[name] / (time.monotonic() - start_time))
+    delta.record_rates(experiment, prefix)
+    delta.record_histograms(experiment, prefix)
 
 
 def measure_active_partitions(experiment: Experiment) -> None:

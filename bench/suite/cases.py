@@ -140,17 +140,6 @@ def measure_memory(experiment: Experiment) -> None:
         experiment.record_value("peak resident MiB", cluster.read_peak_resident_mib(), ("<=", 128))
 
 
-def measure_idle_cpu(experiment: Experiment) -> None:
-    """CPU of an idle node with 1,000 replicas."""
-    with experiment.start_cluster(1000) as cluster:
-        time.sleep(experiment.warmup_s)
-        initial_seconds = cluster.read_cpu_seconds()
-        time.sleep(experiment.duration_s)
-        seconds_per_node = (cluster.read_cpu_seconds() - initial_seconds) / len(NODE_IDS)
-    experiment.record_value("% of a core", 100 * seconds_per_node / experiment.duration_s,
-                            ("<=", 2))
-
-
 def measure_disk_space(experiment: Experiment) -> None:
     """Growth of a data directory for single-record batches."""
     with experiment.start_cluster() as cluster:

@@ -7,7 +7,7 @@ import signal
 import time
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import AbstractContextManager, ExitStack, nullcontext
 from functools import partial
 from pathlib import Path
 from typing import Any, BinaryIO
@@ -38,19 +38,22 @@ PRIMARY_EVENT = re.compile(
 
 def run_events(experiment: Experiment, cluster: VrlogCluster,
                actions: Mapping[str, Callable[[], object]], recovery_s: float = RECOVERY_S,
+               enclose_event: Callable[[str], AbstractContextManager[object]] = nullcontext,
                **flags: object) -> Any:
-    """Runs each action as an event with its key as the label, and returns the load's report."""
+    """Runs each action as an event with its key as the label, and returns the load's report.
+    The entry and exit of enclose_event(label) are no part of the event."""
     events_path = experiment.output_directory / f"{experiment.case_name}.jsonl"
     with events_path.open("w", buffering=1) as events:
         def run_actions() -> None:
             steady_s = experiment.duration_s / (len(actions) + 1)
             for label, action in actions.items():
-                time.sleep(steady_s)
-                start_ms = time.time_ns() // 10**6
-                action()
-                time.sleep(recovery_s)
-                print(json.dumps({"label": label, "start_ms": start_ms,
-                                  "end_ms": time.time_ns() // 10**6}), file=events)
+                with enclose_event(label):
+                    time.sleep(steady_s)
+                    start_ms = time.time_ns() // 10**6
+                    action()
+                    time.sleep(recovery_s)
+                    print(json.dumps({"label": label, "start_ms": start_ms,
+                                      "end_ms": time.time_ns() // 10**6}), file=events)
             time.sleep(steady_s)
 
         return experiment.run_load(

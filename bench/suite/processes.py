@@ -62,6 +62,10 @@ def read_cpu_seconds(pid: int) -> float:
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
-def read_peak_resident_mib(pid: int) -> float:
+def read_resident_mib(pid: int, field_name: str = "VmRSS") -> float:
     status = Path(f"/proc/{pid}/status").read_text()
-    return int(status.partition("VmHWM:")[2].split()[0]) / 1024
+    return int(status.partition(f"{field_name}:")[2].split()[0]) / 1024
+
+
+def read_peak_resident_mib(pid: int) -> float:
+    return read_resident_mib(pid, "VmHWM")

@@ -4,9 +4,9 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from suite import (active_partitions, cases, command_cases, compression_cases, connections,
-                   disruption_cases, fairness_cases, lookup_cases, mirror_cases, partition_rolls,
-                   release_cases, request_cases, slow_nodes, state_cases, stock_clients,
-                   stock_faults, storage_cases, view_cases)
+                   dense_nodes, disruption_cases, fairness_cases, lookup_cases, mirror_cases,
+                   partition_rolls, release_cases, request_cases, slow_nodes, state_cases,
+                   stock_clients, stock_faults, storage_cases, view_cases)
 from suite.experiment import Experiment
 
 
@@ -35,7 +35,7 @@ CASES = {
     "burst": Case(cases.measure_burst),
     "overload": Case(cases.measure_overload),
     "memory": Case(cases.measure_memory),
-    "idle": Case(cases.measure_idle_cpu),
+    "idle": Case(dense_nodes.measure_idle_nodes),
     "connections": Case(connections.measure_connections),
     "stalled": Case(connections.measure_stalled_consumers),
     "reconnection": Case(fairness_cases.measure_reconnection),
@@ -52,6 +52,9 @@ CASES = {
     "roll": Case(disruption_cases.measure_roll),
     "concurrent-roll": Case(disruption_cases.measure_concurrent_roll),
     "partition-roll": Case(partition_rolls.measure_partition_rolls),
+    "uneven-roll": Case(dense_nodes.measure_small_disruptions),
+    "dense-roll": Case(dense_nodes.measure_large_disruptions),
+    "wide-capacity": Case(dense_nodes.measure_wide_capacity),
     "format-change": Case(release_cases.measure_format_changes),
     "producers": Case(state_cases.measure_producers),
     "dense-producers": Case(state_cases.measure_dense_producers),
