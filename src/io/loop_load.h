@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "base/histogram.h"
 #include "base/time.h"
 
 namespace vrlog::io {
@@ -13,6 +14,7 @@ struct LoopLoad {
   std::int64_t client_read_count = 0;
   // The sum of the times for which client streams were ready, but were left to a later iteration.
   Duration client_wait_time{};
+  LatencyHistogram iteration_durations;
 };
 
 }  // namespace vrlog::io

@@ -32,6 +32,8 @@ struct NodeStatistics {
   // NodeId{} while this node is registered with none.
   NodeId control_primary;
   NodeProblems problems;
+  // Of all event loops.
+  LatencyHistogram iteration_durations;
 };
 
 }  // namespace vrlog::node

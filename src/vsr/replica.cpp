@@ -127,10 +127,9 @@ bool Replica::is_quiescent() const {
          peers_.count_peers(needs_ticks) == 0;
 }
 
-bool Replica::has_failed_peer_on_live_node() const {
-  return std::ranges::any_of(peers_, [this](const Peer& peer) {
-    return peer.has_failed && !effects_.has_node_failed(peer.node);
-  });
+bool Replica::has_failed_peer(absl::FunctionRef<bool(NodeId)> is_live) const {
+  return std::ranges::any_of(
+      peers_, [&](const Peer& peer) { return peer.has_failed && is_live(peer.node); });
 }
 
 void Replica::handle_entries_durable(std::size_t entry_count, MonotonicTime now) {

@@ -55,9 +55,9 @@ class Replica {
   // each peer that has not failed. The host may then omit ticks and heartbeats until the next
   // event, and after handle_heartbeat too if this still holds.
   bool is_quiescent() const;
-  // Whether a peer has failed although its node has not. The NodeMonitor will not report its
-  // return, so the host keeps sending heartbeats.
-  bool has_failed_peer_on_live_node() const;
+  // Whether a peer has failed although is_live is true for its node. No change of that node will
+  // announce the peer's return, so the host keeps sending heartbeats.
+  bool has_failed_peer(absl::FunctionRef<bool(NodeId)> is_live) const;
   // The oldest entry_count incomplete Effects::write_entry calls are durable. One PrepareOk
   // acknowledges them all.
   void handle_entries_durable(std::size_t entry_count, MonotonicTime now);

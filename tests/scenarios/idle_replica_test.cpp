@@ -1,6 +1,7 @@
 // An idle group gets no tick and sends no heartbeat. The audit is off in these tests, so that each
 // one fails if the event that it tests activates nothing.
 
+#include <absl/strings/match.h>
 #include <gmock/gmock.h>
 
 #include "fault_cluster.h"
@@ -150,6 +151,27 @@ TEST_F(IdleGroup, ExpiresItsRecordsOnTime) {
   EXPECT_EQ(cluster.find_replica(2, "short").at("start_offset"), 0);
   cluster.run_for(8s);
   EXPECT_EQ(cluster.find_replica(2, "short").at("start_offset"), 1);
+}
+
+// Node 6 has no other group, so it sends no HeartbeatBundle.
+TEST(IdlePrimary, SendsHeartbeatsToUnusableCopy) {
+  FaultClusterOptions options = make_options();
+  options.node_count = 6;
+  options.members = {4, 5, 6};
+  options.format_version = FormatVersion{3};
+  FaultCluster cluster(options);
+  cluster.append_value(4, "first");
+  cluster.stop_nodes({6});
+  const std::string prefix = fmt::format("/{}-0/checkpoint", kFirstUserTopic);
+  for (const std::string& path : cluster.get_files(6).list_files()) {
+    if (absl::StrContains(path, prefix)) cluster.get_files(6).flip_bit(path, 40);
+  }
+  cluster.run_for(kIdleDuration);
+  cluster.start_nodes({6});
+  cluster.run_for(500ms);
+  EXPECT_TRUE(cluster.find_replica(6).is_null());
+  cluster.run_for(kIdleDuration);
+  EXPECT_EQ(cluster.describe_partition(1).at("in_sync_replicas").size(), 3);
 }
 
 class IdleGroupWithUnequalShards : public IdleGroup {

@@ -128,6 +128,7 @@ class EpollEventLoop final : public LinuxEventLoop {
     const MonotonicTime now = get_monotonic_time();
     const Duration duration = now - std::exchange(busy_start_time_, now);
     load_.busy_time += duration;
+    load_.iteration_durations.record_latency(duration);
     load_.client_wait_time += waiting_client_count * duration;
   }
 

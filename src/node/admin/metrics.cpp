@@ -110,6 +110,7 @@ void add_storage_metrics(MetricSet& set, const storage::StorageStatistics& stora
   set.add_counter("damaged_files", "Damaged checkpoints, record files and WAL ranges found.",
                   storage.damaged_file_count);
   set.add_counter("segment_written_bytes", "Bytes written to segments.", segments.written_bytes);
+  set.add_counter("segment_writes", "Writes to segment files.", segments.write_count);
   set.add_counter("segment_syncs", "Syncs of segment files.", segments.sync_count);
   set.add_counter("segment_read_bytes", "Bytes read from segment files.", segments.file_read_bytes);
   set.add_counter("deleted_segments", "Segments deleted.", segments.deleted_segment_count);
@@ -126,6 +127,8 @@ std::string format_node_metrics(const NodeStatistics& statistics) {
     add_replica_metrics(set, shard.replicas, shard.transfers);
     add_storage_metrics(set, shard.storage, shard.segments);
   }
+  set.add_histogram("event_loop_iteration_seconds", "Iterations of the event loops, without waits.",
+                    statistics.iteration_durations);
   set.add_gauge("disk_full", "1 if appends are refused for lack of disk space.",
                 std::ranges::any_of(statistics.shards, &ShardStatistics::is_disk_full));
   for (const replica::VolumeStatus& volume : statistics.volumes) {

@@ -53,6 +53,13 @@ void ClientDistributor::stop_moving(Task on_stopped) {
       std::move(on_stopped));
 }
 
+LatencyHistogram ClientDistributor::sum_iteration_durations() const {
+  LatencyHistogram durations;
+  for (std::size_t index = 0; loops_ != nullptr && index < states_.size(); ++index)
+    durations += loops_->get_load(index).iteration_durations;
+  return durations;
+}
+
 void ClientDistributor::sample_loads() {
   timer_->start_timer(kSampleInterval);
   const MonotonicTime now = shards_.loop.get_monotonic_time();

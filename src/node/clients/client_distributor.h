@@ -22,6 +22,8 @@ class ClientDistributor {
   void assign_client(Function<void(Shard&)> adopt);
   // Adds no further frontend. on_stopped runs once every moved connection is posted to its target.
   void stop_moving(Task on_stopped);
+  // Of all loops. It is empty without a LoopPool.
+  LatencyHistogram sum_iteration_durations() const;
 
  private:
   struct LoopState {

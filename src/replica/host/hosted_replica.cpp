@@ -401,8 +401,13 @@ bool HostedReplica::deactivate_replica() {
 
 Duration HostedReplica::get_idle_duration(MonotonicTime now) const {
   const bool is_primary = replica_.get_role() == vsr::Role::kPrimary;
+  // A node whose only copy is unusable sends nothing, and waits for the primary's heartbeats.
+  const auto is_live = [this](NodeId node) {
+    return !context_.owner.has_node_failed(node) ||
+           context_.network.is_connected(node, net::Lane::kReplication);
+  };
   if (is_primary != is_leading() || has_refused_proposal_ || state_repair_.is_pending() ||
-      replica_.has_failed_peer_on_live_node() || replica_.is_loss_confirmed()) {
+      replica_.has_failed_peer(is_live) || replica_.is_loss_confirmed()) {
     return Duration::zero();
   }
   return std::min(checkpointer_.get_idle_duration(now),
