@@ -15,17 +15,21 @@ struct Context {
   GroupId group;
   vsr::StateMachineHost& host;
   io::EventLoop& loop;
+  storage::SegmentCache& cache;
   const io::Clock& clock;
   storage::SegmentLog segments;
   TopicConfig config{.retention_ms = -1};
   PartitionState state;
-  RecordReader records{segments, state.log};
+  RangeFileStore ranges{group, segments.get_table().get_directory(), state.log, cache, host};
+  RecordReader records{segments, ranges, state.log};
   PartitionStatistics statistics;
   // While leading, the time of clock at which the log time would have been zero.
   MonotonicTime log_time_origin;
   LeadershipEvidence leadership;
   // Every member had the records below it before any seal, so every salvage copies them.
   Offset salvageable_end;
+  // Makes the primary start a segment with the next append.
+  bool should_start_segment = false;
 
   bool is_disk_full() const { return host.is_disk_full() || segments.is_out_of_space(); }
   LeaderEpoch get_visible_epoch(LeaderEpoch epoch) const {

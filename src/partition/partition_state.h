@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "partition/expired_producers.h"
@@ -77,6 +78,7 @@ struct LogState {
   OriginTable origins;
   // Empty below kTransactionVersion.
   TransactionTable transactions;
+  CompactionState compaction;
 
   // The first offset that clients may read.
   Offset get_low_watermark() const {
@@ -91,6 +93,10 @@ struct LogState {
   Offset get_stable_offset() const {
     return std::max(transactions.get_stable_offset(end_offset), get_low_watermark());
   }
+  // The first offset that the segments retain. The records below it are compacted or expired.
+  Offset get_segment_start() const { return std::max(start_offset, compaction.end_offset); }
+  // Every transaction with a record below it has ended, also among the hidden records.
+  Offset get_decided_end() const { return transactions.get_stable_offset(end_offset); }
   LeaderEpoch get_leader_epoch() const { return epochs.back().epoch; }
   LeaderEpoch find_epoch_of_offset(Offset offset) const;
   std::pair<storage::SegmentLayout, Offset> find_layout_and_end(Offset offset) const;
@@ -115,6 +121,7 @@ struct LogState {
     field("expired_producers", self.expired_producers, {.min = ExpiredProducers::kFirstVersion});
     field("origins", self.origins, {.min = vsr::Origin::kFirstVersion});
     field("transactions", self.transactions, Feature::kTransactions);
+    field("compaction", self.compaction, Feature::kCompaction);
   }
 };
 
@@ -134,6 +141,7 @@ struct PartitionState {
   Result<> apply_command(const UndeleteRecordsCommand& command);
   Result<> apply_command(const SkipOffsetsCommand& command);
   Result<> apply_command(const TransactionCommand& command);
+  Result<> apply_command(const CompactCommand& command);
 };
 
 }  // namespace vrlog::partition
