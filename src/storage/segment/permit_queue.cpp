@@ -1,4 +1,5 @@
 #include "storage/segment/permit_queue.h"
+#include <utility>
 
 namespace vrlog::storage {
 
