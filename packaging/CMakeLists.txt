@@ -10,7 +10,7 @@ install(PROGRAMS $<TARGET_FILE:vrlog> DESTINATION lib/vrlog)
 install(PROGRAMS retain-release DESTINATION lib/vrlog)
 install(PROGRAMS $<TARGET_FILE:vrlog-bench> DESTINATION bin)
 install(FILES vrlog.service DESTINATION lib/systemd/system)
-install(FILES node.toml alerts.yml DESTINATION share/vrlog)
+install(FILES node.toml alerts.yml dashboard.json DESTINATION share/vrlog)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/vrlog.1 DESTINATION share/man/man1)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/vrlog.bash DESTINATION share/bash-completion/completions
         RENAME vrlog)

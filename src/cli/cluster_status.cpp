@@ -61,6 +61,26 @@ void print_nodes(const Json& nodes) {
       kMaxNodeRowCount);
 }
 
+// The nodes that need the most time come first.
+void print_transfers(const Json& nodes) {
+  std::multimap<std::int64_t, std::string, std::greater<>> lines_by_time;
+  for (const Json& node : nodes) {
+    const Json transfer = node.value("transfer", Json());
+    if (transfer.is_null() || transfer.at("remaining_bytes") == 0) continue;
+    lines_by_time.emplace(
+        transfer.at("remaining_ms"),
+        fmt::format(
+            "node {} lacks {} of {}, and copies {}/s{}", format_value(node.at("node_id")),
+            format_bytes(transfer.at("remaining_bytes")), format_bytes(node.at("stored_bytes")),
+            format_bytes(transfer.at("bytes_per_second")), describe_remaining_time(transfer)));
+  }
+  if (lines_by_time.empty()) return;
+  fmt::print("Copying: {}{}\n", lines_by_time.begin()->second,
+             lines_by_time.size() > 1
+                 ? fmt::format("; {} other nodes finish sooner", lines_by_time.size() - 1)
+                 : "");
+}
+
 // Partitions of one topic that share a reason share a row. Unavailable ones come first.
 void print_unhealthy_groups(const Json& status) {
   const Json& groups = status.at("unhealthy_groups");
@@ -99,9 +119,9 @@ void print_cluster_status(const Json& status) {
                         ? "Control: nodes {control_nodes}; primary {control_primary}"
                         : "Control: nodes {control_nodes}; NO quorum, so this status may be stale")(
       status);
-  if (const Json roll = status.value("roll", Json());
-      !roll.is_null() && !roll.at("waiting_for").get_ref<const std::string&>().empty())
+  if (const Json roll = status.value("roll", Json()); !roll.is_null() && roll.at("is_active"))
     fmt::print("{}\n", describe_roll(roll));
+  print_transfers(status.at("nodes"));
   print_builds(status.at("nodes"));
   print_nodes(status.at("nodes"));
   print_unhealthy_groups(status);

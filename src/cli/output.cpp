@@ -48,9 +48,13 @@ std::string format_value(const Json& value) {
 }
 
 std::string format_field(const std::string& key, const Json& value) {
-  if (key == "remaining_ms" && value.is_number()) return format_remaining_time(value);
   const bool is_size = (key == "bytes" || key.ends_with("_bytes")) && value.is_number();
   return is_size ? format_bytes(value) : format_value(value);
+}
+
+std::string describe_remaining_time(const Json& progress) {
+  const Json& time_ms = progress.at("remaining_ms");
+  return time_ms.is_null() ? "" : fmt::format(", about {} left", format_remaining_time(time_ms));
 }
 
 std::string format_ranges(std::vector<std::int64_t> integers) {

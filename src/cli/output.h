@@ -24,9 +24,11 @@ void print_result(const Arguments& arguments, const Json& result,
 // with control characters is quoted and escaped.
 std::string format_value(const Json& value);
 
-// Like format_value, but the value of a key that ends in "_bytes", or is "remaining_ms", is shown
-// with a unit.
+// Like format_value, but the value of a key that ends in "_bytes" is shown with a unit.
 std::string format_field(const std::string& key, const Json& value);
+
+// Returns ", about 5m left" for the `remaining_ms` of progress, or "" if that is null.
+std::string describe_remaining_time(const Json& progress);
 
 // Returns integers as sorted ranges, such as "1-3,7". A long result ends with a count of the rest.
 std::string format_ranges(std::vector<std::int64_t> integers);

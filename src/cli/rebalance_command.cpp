@@ -15,10 +15,19 @@ void print_plan(const Json& plan) {
                       kMaxRowCount);
 }
 
+// Release 1.5.0 reports neither field.
+std::string describe_remaining_work(const Json& status) {
+  if (status.value("remaining_bytes", std::uint64_t{0}) == 0) return "";
+  return fmt::format("{} to copy{}", format_bytes(status.at("remaining_bytes")),
+                     describe_remaining_time(status));
+}
+
 void print_status(const Json& status) {
   make_line_printer(
       "Running: {is_running}. Complete: {is_complete}. Pending moves: "
       "{pending_move_count} ({pending_bytes}).")(status);
+  if (const std::string work = describe_remaining_work(status); !work.empty())
+    fmt::print("{}.\n", work);
   print_first_objects(status.at("moving_groups"),
                       {"topic", "partition", "replicas", "target_nodes", "stored_bytes"},
                       kMaxRowCount);
@@ -32,8 +41,9 @@ Result<Json> start_rebalance(AdminCall& call) {
     const auto status = call.client.call_operation("rebalance.status");
     if (!status) return describe_transient_error(status.error());
     if (status->at("is_complete")) return "";
-    return fmt::format("{} groups are moving, {} moves ({}) are pending{}",
-                       format_value(status->at("moving_group_count")),
+    const std::string work = describe_remaining_work(*status);
+    return fmt::format("{}{}{} groups are moving, {} moves ({}) are pending{}", work,
+                       work.empty() ? "" : "; ", format_value(status->at("moving_group_count")),
                        format_value(status->at("pending_move_count")),
                        format_bytes(status->at("pending_bytes")),
                        status->at("is_running") ? "" : "; the rebalance is paused");

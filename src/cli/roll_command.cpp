@@ -81,8 +81,7 @@ std::string describe_roll(const Json& roll) {
       "{} release {}: {}, {} of {} nodes", roll.at("is_roll_back") ? "Roll-back from" : "Roll to",
       format_value(roll.at("release")), format_value(roll.at("state")),
       format_value(roll.at("finished_node_count")), format_value(roll.at("node_count")));
-  if (!roll.at("remaining_ms").is_null())
-    text += fmt::format(", about {} left", format_field("remaining_ms", roll.at("remaining_ms")));
+  text += describe_remaining_time(roll);
   if (!roll.at("waiting_for").get_ref<const std::string&>().empty())
     text += "; waiting for " + format_value(roll.at("waiting_for"));
   return text;

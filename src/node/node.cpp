@@ -31,6 +31,7 @@
 #include "node/schemas.h"
 #include "node/shard_conditions.h"
 #include "node/topic_promotion.h"
+#include "node/transfer_meter.h"
 #include "replica/lifecycle/superseded_copy.h"
 
 namespace vrlog::node {
@@ -464,6 +465,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     if (registered != nullptr && registered->process_id == identity_.process_id)
       boot_positions_.release_positions(*store_);
     control::NodeReport report = load_.add_load(make_storage_report());
+    if (report.load) transfers_.add_transfers(*report.load);
     for (const replica::VolumeStatus& volume : volumes_.list_statuses()) {
       if (volume.report) report.disks.push_back(*volume.report);
     }
@@ -597,6 +599,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   std::unique_ptr<io::DiskQueue> usage_queue_;
   DeletionConfirmer deletion_confirmer_{options_.node_id, all_shards_};
   LoadMeter load_;
+  TransferMeter transfers_{shards_};
   BootPositions boot_positions_;
   // These three are absent once the storage is released.
   storage::MirroredNodeStore* store_ = nullptr;

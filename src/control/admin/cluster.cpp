@@ -4,6 +4,7 @@
 #include "control/policy/health.h"
 #include "control/policy/layout.h"
 #include "control/policy/repair.h"
+#include "control/policy/transfer_progress.h"
 #include "control/text.h"
 
 namespace vrlog::control {
@@ -48,6 +49,13 @@ Json make_node_json(const ClusterView& view, const NodeInfo& node) {
   json["primary_count"] = observation.led_groups.size();
   json["preferred_primary_count"] = preferred_count;
   json["stored_bytes"] = stored_size;
+  if (is_transferring(view, node.id)) {
+    const TransferProgress progress = get_transfer_progress(view, node.id);
+    json["transfer"] = {
+        {"remaining_bytes", progress.remaining_size},
+        {"bytes_per_second", progress.bytes_per_second},
+        {"remaining_ms", progress.estimate_remaining_time().value_or(Duration{}) / 1ms}};
+  }
   json["records_per_second"] = observation.report.records_per_second;
   json["append_p99_us"] = observation.report.append_p99_us;
   return json;

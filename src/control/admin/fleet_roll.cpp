@@ -37,6 +37,7 @@ Json make_roll_json(const ClusterView& view) {
             {"release", roll.release},
             {"is_roll_back", roll.is_roll_back()},
             {"state", kPhaseNames.at(static_cast<std::size_t>(roll.phase))},
+            {"is_active", roll.is_active()},
             {"duration_ms", roll.duration_ms},
             {"soak_ms", roll.soak_ms},
             {"node_count", participants.size()},

@@ -1,5 +1,6 @@
 #include "control/policy/rebalance.h"
 #include "control/admin/handlers.h"
+#include "control/policy/transfer_progress.h"
 
 namespace vrlog::control {
 namespace {
@@ -55,25 +56,41 @@ Result<Json> get_rebalance_status(ClusterView& view, const Arguments& /*argument
   const RebalanceState& state = view.get_metadata().rebalance;
   std::size_t pending_count = 0;
   std::uint64_t pending_size = 0;
+  std::map<NodeId, TransferProgress> sinks;
+  const auto get_sink = [&](NodeId node) -> TransferProgress& {
+    const auto [sink, is_new] = sinks.try_emplace(node);
+    if (is_new) sink->second = get_transfer_progress(view, node);
+    return sink->second;
+  };
   for (const Move& move :
        view.pending_moves ? std::span(*view.pending_moves) : std::span<const Move>()) {
     const Assignment* assignment = view.get_metadata().find_assignment(move.group);
     if (assignment == nullptr || assignment->target_nodes != move.old_targets) continue;
-    const std::size_t copy_count = list_added_nodes(move).size();
-    pending_count += copy_count;
-    pending_size += copy_count * view.get_stored_size(move.group);
+    for (const NodeId node : list_added_nodes(move)) {
+      ++pending_count;
+      pending_size += view.get_stored_size(move.group);
+      get_sink(node).remaining_size += view.get_stored_size(move.group);
+    }
   }
   Json groups = Json::array();
   std::size_t moving_count = 0;
   view.get_metadata().for_each_group([&](GroupId group, const Assignment& assignment) {
     if (assignment.is_sealed || !assignment.is_moving()) return;
     if (++moving_count <= kMaxListedGroupCount) groups.push_back(make_partition_json(view, group));
+    for (const NodeId node : assignment.target_nodes) {
+      if (assignment.membership.find_member(node) == nullptr) get_sink(node);
+    }
   });
+  std::uint64_t remaining_size = 0;
+  for (const auto& [node, sink] : sinks) remaining_size += sink.remaining_size;
+  const std::optional<Duration> remaining_time = estimate_longest_transfer(sinks);
   return Json{{"is_running", state.is_running},
               {"is_complete", !state.is_running && pending_count == 0 && moving_count == 0},
               {"bytes_per_second", state.bytes_per_second},
               {"pending_move_count", pending_count},
               {"pending_bytes", pending_size},
+              {"remaining_bytes", remaining_size},
+              {"remaining_ms", remaining_time ? Json(*remaining_time / 1ms) : Json()},
               {"moving_group_count", moving_count},
               {"moving_groups", std::move(groups)}};
 }

@@ -170,6 +170,16 @@ std::string format_usage_metrics(const NodeUsage& usage) {
     set.add_gauge("consumer_group_lag_records", "Records after the group's committed offsets.", lag,
                   format_label("group", group_id));
   }
+  for (const TopicLag& row : usage.lags.topics) {
+    const std::string labels =
+        format_label("group", row.group_id) + "," + format_label("topic", row.topic);
+    set.add_gauge("consumer_group_topic_lag_records", "The group's lag in one topic.", row.lag,
+                  labels);
+    if (!row.age) continue;
+    set.add_gauge("consumer_group_topic_lag_seconds",
+                  "The age of the oldest record after the group's committed offsets.",
+                  std::chrono::duration<double>(*row.age).count(), labels);
+  }
   set.add_gauge("consumer_group_lag_complete", "0 if lags omit a partition that did not answer.",
                 usage.lags.is_complete);
   return set.format_text();
@@ -204,6 +214,32 @@ constexpr auto kStatusGauges = std::to_array<StatusGauge>({
     {"cluster_digest_mismatches", "digest_mismatches", "Groups whose replicas' states differ."},
 });
 
+// Each gauge is 0 while there is no such work.
+void add_progress_metrics(MetricSet& set, const Json& status) {
+  if (!status.contains("nodes")) return;
+  const Json roll = status.value("roll", Json());
+  const bool is_rolling = roll.is_object() && roll.at("is_active");
+  const auto get_roll_value = [&](const char* key) {
+    return is_rolling && roll.at(key).is_number() ? roll.at(key).get<double>() : 0;
+  };
+  set.add_gauge("cluster_roll_nodes", "Nodes of the active roll.", get_roll_value("node_count"));
+  set.add_gauge("cluster_roll_finished_nodes", "Nodes that the active roll has finished.",
+                get_roll_value("finished_node_count"));
+  set.add_gauge("cluster_roll_remaining_seconds", "The estimated rest of the active roll.",
+                get_roll_value("remaining_ms") / 1000);
+  double remaining_size = 0;
+  double remaining_ms = 0;
+  for (const Json& node : status.at("nodes")) {
+    if (!node.contains("transfer")) continue;
+    remaining_size += node.at("transfer").at("remaining_bytes").get<double>();
+    remaining_ms = std::max(remaining_ms, node.at("transfer").at("remaining_ms").get<double>());
+  }
+  set.add_gauge("cluster_transfer_remaining_bytes",
+                "Bytes that refills and started moves still copy.", remaining_size);
+  set.add_gauge("cluster_transfer_remaining_seconds", "The estimated rest of the longest of them.",
+                remaining_ms / 1000);
+}
+
 std::string format_cluster_metrics(const Json& status) {
   MetricSet set;
   for (const auto& [name, key, help] : kStatusGauges) {
@@ -212,6 +248,7 @@ std::string format_cluster_metrics(const Json& status) {
     if (value.is_boolean()) set.add_gauge(name, help, value.get<bool>());
     if (value.is_array()) set.add_gauge(name, help, value.size());
   }
+  add_progress_metrics(set, status);
   return set.format_text();
 }
 

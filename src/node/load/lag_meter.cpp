@@ -5,6 +5,7 @@
 #include "kafka/protocol/consumer_assignment.h"
 #include "kafka/protocol/utf8.h"
 #include "partition/requests.h"
+#include "storage/segment/batch_view.h"
 
 namespace vrlog::node {
 namespace {
@@ -17,6 +18,28 @@ constexpr Duration kMaxResultAge = 2min;
 constexpr std::size_t kBatchSize = 256;
 constexpr Duration kBatchTimeout = 1s;
 constexpr std::size_t kMaxGroupIdSize = 256;
+// The batches that one measurement reads for their timestamps, in all and at once.
+constexpr std::size_t kMaxProbeCount = 2 * kMaxLabelValueCount;
+constexpr std::size_t kProbeBatchSize = 32;
+
+// A partition in which a group lags, and the group's position in it.
+struct Position {
+  std::uint64_t lag = 0;
+  GroupId partition;
+  Offset offset;
+
+  auto operator<=>(const Position&) const = default;
+};
+
+struct TopicPositions {
+  TopicLag total;
+  std::vector<Position> positions;
+};
+
+void keep_highest(auto& values, std::size_t max_count, auto projection) {
+  std::ranges::sort(values, std::greater{}, projection);
+  values.resize(std::min(values.size(), max_count));
+}
 
 States freeze_led_coordinators(Shard& shard) {
   States states;
@@ -36,6 +59,10 @@ struct LagMeter::Measurement {
   States states;
   std::vector<GroupId> unqueried_partitions;
   absl::flat_hash_map<GroupId, partition::FetchReply> ranges;
+  bool has_lags = false;
+  GroupLags lags;
+  // Each position has the index of its element of lags.topics.
+  std::vector<std::pair<std::size_t, Position>> unread_positions;
 
   // Calls visit(group_id, content, topics) with the topics that each group is assigned or has
   // committed in.
@@ -73,29 +100,62 @@ struct LagMeter::Measurement {
   }
 
   // A partition lags by the retained records after its commit, if it has one, as in `group list`.
-  GroupLags compute_lags() const {
-    GroupLags lags;
-    visit_groups([&](const std::string& group_id, const kafka::GroupContent& content,
-                     const auto& topics) {
-      GroupLag& group = lags.groups.emplace_back(GroupLag{0, group_id.substr(0, kMaxGroupIdSize)});
-      kafka::protocol::replace_invalid_utf8(group.group_id);
-      for (const control::Topic* topic : topics) {
-        for (GroupId partition{topic->id}; partition.partition < topic->partitions.size();
-             ++partition.partition) {
-          const auto range = ranges.find(partition);
-          lags.is_complete &= range != ranges.end();
-          if (range == ranges.end()) continue;
-          const auto commit = content.offsets.find(partition);
-          Offset position = range->second.start_offset;
-          if (commit != content.offsets.end())
-            position = std::max(position, Offset{commit->second.offset});
-          group.lag += std::max<std::int64_t>(range->second.end_offset - position, 0);
-        }
+  std::vector<Position> list_positions(const kafka::GroupContent& content,
+                                       const control::Topic& topic, bool& is_complete) const {
+    std::vector<Position> positions;
+    for (GroupId partition{topic.id}; partition.partition < topic.partitions.size();
+         ++partition.partition) {
+      const auto range = ranges.find(partition);
+      is_complete &= range != ranges.end();
+      if (range == ranges.end()) continue;
+      const auto commit = content.offsets.find(partition);
+      Offset offset = range->second.start_offset;
+      if (commit != content.offsets.end()) offset = std::max(offset, Offset{commit->second.offset});
+      if (const std::int64_t lag = range->second.end_offset - offset; lag > 0)
+        positions.push_back({static_cast<std::uint64_t>(lag), partition, offset});
+    }
+    return positions;
+  }
+
+  // Also selects unread_positions.
+  GroupLags compute_lags() {
+    GroupLags result;
+    std::vector<TopicPositions> rows;
+    visit_groups(
+        [&](const std::string& group_id, const kafka::GroupContent& content, const auto& topics) {
+          GroupLag& group =
+              result.groups.emplace_back(GroupLag{0, group_id.substr(0, kMaxGroupIdSize)});
+          kafka::protocol::replace_invalid_utf8(group.group_id);
+          for (const control::Topic* topic : topics) {
+            TopicPositions row{{0, group.group_id, topic->name},
+                               list_positions(content, *topic, result.is_complete)};
+            for (const Position& position : row.positions) row.total.lag += position.lag;
+            if (row.positions.empty()) row.total.age = Duration{};
+            group.lag += row.total.lag;
+            keep_highest(row.positions, kMaxProbeCount, std::identity{});
+            rows.push_back(std::move(row));
+            if (rows.size() > 2 * kMaxLabelValueCount)
+              keep_highest(rows, kMaxLabelValueCount, &TopicPositions::total);
+          }
+        });
+    keep_highest(result.groups, kMaxLabelValueCount, std::identity{});
+    keep_highest(rows, kMaxLabelValueCount, &TopicPositions::total);
+    select_positions(rows);
+    for (TopicPositions& row : rows) result.topics.push_back(std::move(row.total));
+    states.clear();
+    ranges.clear();
+    return result;
+  }
+
+  // The rows take turns, each with its partitions in the order of their lag.
+  void select_positions(const std::vector<TopicPositions>& rows) {
+    for (std::size_t rank = 0; rank < kMaxProbeCount; ++rank) {
+      for (std::size_t index = 0; index < rows.size(); ++index) {
+        if (unread_positions.size() == kMaxProbeCount) return;
+        if (rank < rows[index].positions.size())
+          unread_positions.emplace_back(index, rows[index].positions[rank]);
       }
-    });
-    std::ranges::sort(lags.groups, std::greater{});
-    lags.groups.resize(std::min(lags.groups.size(), kMaxLabelValueCount));
-    return lags;
+    }
   }
 };
 
@@ -120,51 +180,90 @@ void LagMeter::list_partitions() {
       [measurement = measurement_](io::Disk& /*disk*/) { return measurement->list_partitions(); },
       [this](std::vector<GroupId> partitions) {
         measurement_->unqueried_partitions = std::move(partitions);
-        query_next_partitions();
+        run_next_batch();
       });
 }
 
-// Unlike a ListOffsetRequest, an empty fetch does not make an idle group confirm its primary.
-void LagMeter::query_next_partitions() {
-  const std::uint64_t batch_number = ++batch_number_;
-  std::vector<GroupId>& partitions = measurement_->unqueried_partitions;
-  if (partitions.empty()) return compute_lags();
+void LagMeter::run_next_batch() {
+  ++batch_number_;
+  if (!measurement_->has_lags && measurement_->unqueried_partitions.empty()) return compute_lags();
+  if (measurement_->has_lags && measurement_->unread_positions.empty()) return finish_measurement();
   batch_timer_->start_timer(kBatchTimeout);
-  const Completion completion([this, batch_number] {
+  const Completion completion([this, batch_number = batch_number_] {
     if (batch_number == batch_number_) batch_timer_->start_timer(Duration::zero());
   });
-  for (std::size_t count = 0; count < kBatchSize && !partitions.empty(); ++count) {
-    const GroupId group = partitions.back();
-    partitions.pop_back();
-    auto on_reply = [=, this,
-                     finish_part = completion.add_part()](const vsr::Reply& reply) mutable {
-      const auto body = partition::parse_reply<partition::FetchReply>(reply);
-      if (batch_number == batch_number_ && body &&
-          (body->status == partition::Status::kOk ||
-           body->status == partition::Status::kOffsetOutOfRange)) {
-        measurement_->ranges[group] = *body;
-      }
-      finish_part();
-    };
-    shards_.shards.front()->get_router().submit_request(
-        group, partition::make_request(partition::FetchRequest{.max_size = 0}),
-        std::move(on_reply));
+  if (measurement_->has_lags) {
+    read_timestamps(completion);
+  } else {
+    query_ranges(completion);
   }
   completion.seal_parts();
 }
 
+void LagMeter::send_fetch(GroupId group, const partition::FetchRequest& request,
+                          const Completion& completion, FetchCallback on_reply) {
+  shards_.shards.front()->get_router().submit_request(
+      group, partition::make_request(request),
+      [this, batch_number = batch_number_, on_reply = std::move(on_reply),
+       finish_part = completion.add_part()](const vsr::Reply& reply) mutable {
+        const auto body = partition::parse_reply<partition::FetchReply>(reply);
+        if (batch_number == batch_number_ && body) on_reply(*body, reply.data);
+        finish_part();
+      });
+}
+
+// Unlike a ListOffsetRequest, an empty fetch does not make an idle group confirm its primary.
+void LagMeter::query_ranges(const Completion& completion) {
+  std::vector<GroupId>& partitions = measurement_->unqueried_partitions;
+  for (std::size_t count = 0; count < kBatchSize && !partitions.empty(); ++count) {
+    const GroupId group = partitions.back();
+    partitions.pop_back();
+    send_fetch(group, {.max_size = 0}, completion,
+               [this, group](const partition::FetchReply& reply, const Buffer& /*batches*/) {
+                 if (reply.status == partition::Status::kOk ||
+                     reply.status == partition::Status::kOffsetOutOfRange)
+                   measurement_->ranges[group] = reply;
+               });
+  }
+}
+
+// Neither does a fetch that may wait.
+void LagMeter::read_timestamps(const Completion& completion) {
+  auto& positions = measurement_->unread_positions;
+  for (std::size_t count = 0; count < kProbeBatchSize && !positions.empty(); ++count) {
+    const auto [index, position] = positions.back();
+    positions.pop_back();
+    send_fetch(
+        position.partition, {.offset = position.offset, .max_size = 1, .max_wait_ms = 1},
+        completion,
+        [this, index = index](const partition::FetchReply& /*reply*/, const Buffer& batches) {
+          if (!storage::starts_with_batch(batches)) return;
+          const std::int64_t timestamp = storage::BatchView(batches).get_max_timestamp();
+          if (timestamp < 0) return;
+          const std::int64_t now_ms = loop_.get_wall_time().time_since_epoch() / 1ms;
+          const Duration age = std::chrono::milliseconds(now_ms - std::min(now_ms, timestamp));
+          std::optional<Duration>& oldest = measurement_->lags.topics[index].age;
+          oldest = std::max(oldest.value_or(age), age);
+        });
+  }
+}
+
 void LagMeter::compute_lags() {
   queue_->submit_job(
-      [measurement = measurement_](io::Disk& /*disk*/) {
-        return std::exchange(*measurement, {}).compute_lags();
-      },
+      [measurement = measurement_](io::Disk& /*disk*/) { return measurement->compute_lags(); },
       [this](GroupLags lags) {
-        measurement_.reset();
-        result_ = std::move(lags);
-        result_partitions_ = std::exchange(measured_partitions_, {});
-        result_time_ = loop_.get_monotonic_time();
-        answer_callers();
+        measurement_->lags = std::move(lags);
+        measurement_->has_lags = true;
+        run_next_batch();
       });
+}
+
+void LagMeter::finish_measurement() {
+  result_ = std::move(measurement_->lags);
+  measurement_.reset();
+  result_partitions_ = std::exchange(measured_partitions_, {});
+  result_time_ = loop_.get_monotonic_time();
+  answer_callers();
 }
 
 void LagMeter::answer_callers() {

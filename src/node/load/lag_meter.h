@@ -2,6 +2,7 @@
 
 #include "node/load/usage.h"
 #include "node/shard_set.h"
+#include "partition/requests.h"
 
 namespace vrlog::node {
 
@@ -19,10 +20,18 @@ class LagMeter {
 
  private:
   struct Measurement;
+  using FetchCallback = Function<void(const partition::FetchReply&, const Buffer& batches)>;
 
   void list_partitions();
-  void query_next_partitions();
+  // Queries the next ranges or, once the lags are computed, reads the next timestamps.
+  void run_next_batch();
+  // on_reply does not run after the end of its batch.
+  void send_fetch(GroupId group, const partition::FetchRequest& request,
+                  const Completion& completion, FetchCallback on_reply);
+  void query_ranges(const Completion& completion);
+  void read_timestamps(const Completion& completion);
   void compute_lags();
+  void finish_measurement();
   void answer_callers();
   // False too if this node has become the leader of a partition that the result lacks.
   bool has_result_within(Duration max_age) const;
@@ -32,7 +41,7 @@ class LagMeter {
   io::EventLoop& loop_ = shards_.loop;
   std::unique_ptr<io::DiskQueue> queue_ = loop_.create_disk_queue(io::DiskPriority::kSnapshot);
   std::unique_ptr<io::Timer> wait_timer_ = loop_.create_timer([this] { answer_callers(); });
-  std::unique_ptr<io::Timer> batch_timer_ = loop_.create_timer([this] { query_next_partitions(); });
+  std::unique_ptr<io::Timer> batch_timer_ = loop_.create_timer([this] { run_next_batch(); });
   std::uint64_t batch_number_ = 0;
   // Null unless one is in progress.
   std::shared_ptr<Measurement> measurement_;

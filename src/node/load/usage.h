@@ -1,9 +1,11 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "base/time.h"
 #include "kafka/traffic_meter.h"
 
 namespace vrlog::node {
@@ -20,10 +22,22 @@ struct GroupLag {
   auto operator<=>(const GroupLag&) const = default;
 };
 
+// The lag of one group in one topic.
+struct TopicLag {
+  std::uint64_t lag = 0;
+  std::string group_id;
+  std::string topic;
+  // Of the oldest record after the commits, by its timestamp. Absent if none could be read.
+  std::optional<Duration> age;
+
+  auto operator<=>(const TopicLag&) const = default;
+};
+
 // The consumer groups that one node coordinates.
 struct GroupLags {
-  // The kMaxLabelValueCount highest, in descending order.
+  // Each has the kMaxLabelValueCount highest, in descending order.
   std::vector<GroupLag> groups;
+  std::vector<TopicLag> topics;
   // If false, groups may be absent and their lags too low.
   bool is_complete = true;
 };

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "base/log.h"
+#include "control/policy/health.h"
 #include "control/policy/permits.h"
 
 namespace vrlog::control {
@@ -44,11 +45,13 @@ std::vector<const Participant*> list_candidates(const ClusterView& view, const F
   }
   std::ranges::sort(candidates, {}, [&](const Participant* candidate) {
     const NodeInfo& node = *candidate->node;
-    const bool is_idle_canary = roll.phase == RollPhase::kCanary &&
-                                view.get_observation(node.id).report.records_per_second == 0;
+    // Its samples would show nothing about the release.
+    const bool is_poor_canary = roll.phase == RollPhase::kCanary &&
+                                (view.get_observation(node.id).report.records_per_second == 0 ||
+                                 list_node_problems(view, node.id).contains(NodeProblem::kSlow));
     return std::tuple(view.roll_progress.postponed_nodes.contains(node.id),
                       is_control_member(view, node.id), node.id == view.control_primary,
-                      is_idle_canary, !started_racks.contains(node.rack),
+                      is_poor_canary, !started_racks.contains(node.rack),
                       std::string_view(node.rack), node.id);
   });
   return candidates;

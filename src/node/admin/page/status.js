@@ -190,7 +190,12 @@ function showGroups(cluster, upgrade) {
       [cluster.unavailable_group_count, "unavailable", BAD]]),
     ...createBar(upgrade.groups_by_format.map(({ group_count: count, format_version: version }) =>
       [count, `at format ${version}`, PALETTE.at(-version % PALETTE.length)])),
-    createElement("p", "legend", `${formatCount(cluster.moving_group_count)} moving`));
+    createElement("p", "legend", `${formatCount(cluster.moving_group_count)} moving`),
+    ...cluster.nodes.filter(({ transfer }) => transfer?.remaining_bytes > 0)
+      .sort((left, right) => right.transfer.remaining_ms - left.transfer.remaining_ms)
+      .slice(0, MAX_BLOCKER_COUNT).map(({ node_id: id, stored_bytes: size, transfer }) =>
+        createElement("p", "legend", `Node ${id} lacks ${formatBytes(transfer.remaining_bytes)} of ` +
+          `${formatBytes(size)}${formatRemainingTime(transfer.remaining_ms)}`)));
 }
 
 // Returns one line for each distinct reason.
