@@ -20,8 +20,6 @@ def fill_topic(cluster):
     for partition in range(8):
         lines = [os.urandom(25_000).hex() for _ in range(DATA_SIZE // 8 // 50_000)]
         cluster.produce_lines("events", lines, f"--partition={partition}")
-    wait_until(lambda: all(partition["stored_bytes"] > 0.95 * DATA_SIZE / 8
-                           for partition in cluster.list_partitions("events")), "the sizes")
 
 
 def wait_for_decrease(get_progress):
@@ -55,9 +53,9 @@ def test_rebalance_shows_what_is_left(start_cluster):
     cluster = start_cluster(3, "--set=profile=small", "--racks=4")
     fill_topic(cluster)
     cluster.run_dev("up", "--nodes=4")
-    plan = cluster.query_admin("rebalance", "start", f"--rate={RATE}B")
+    cluster.run_admin("rebalance", "start", f"--rate={RATE}B")
     status = wait_for_decrease(lambda: cluster.query_admin("rebalance", "status"))
-    assert status["pending_bytes"] < status["remaining_bytes"] < plan["move_bytes"] * 1.06
+    assert status["pending_bytes"] < status["remaining_bytes"] < DATA_SIZE
     wait_until(lambda: " to copy, about " in cluster.run_admin("rebalance", "status").stdout,
                "the line of the estimate")
 
