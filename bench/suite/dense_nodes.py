@@ -11,8 +11,10 @@ from suite.disruption_cases import (OUTAGE_S, PRIMARY_EVENT, copy_binary, read_n
                                     upgrade_nodes)
 from suite.experiment import MANY_CONNECTIONS, PARTITION_COUNT, Experiment
 from suite.many_topics import WARMUP_FACTOR, start_cluster_with_topics
+from suite.mock_cluster import MockCluster
 from suite.partition_rolls import run_metered_events
 from suite.processes import poll_until, read_resident_mib
+from suite.server_metrics import MetricsMeter
 
 SMALL_COUNT, LARGE_COUNT = 1200, 10_000
 MAX_UPGRADE_STALLS_MS = {SMALL_COUNT: 25, LARGE_COUNT: 50}
@@ -20,6 +22,8 @@ MAX_RESTART_STALL_MS = 200
 # For librdkafka 2.0.2.
 MAX_CRASH_STALL_MS = 400
 MIN_RATE_RATIO = 0.4
+WIDE_TOPIC_LOAD = {"driver": "rdkafka", "rate": 2000, "producers": 1, "threads": 1, "consumers": 0,
+                   "no_verify": "true", "property": "statistics.interval.ms=5000"}
 
 
 def measure_idle_nodes(experiment: Experiment) -> None:
@@ -103,3 +107,18 @@ def measure_wide_capacity(experiment: Experiment) -> None:
                                 1e6 * load.busy_core_count / load.rate)
     experiment.record_value("ratio", rates[SMALL_COUNT] / rates[PARTITION_COUNT],
                             (">=", MIN_RATE_RATIO))
+
+
+def measure_client_share(experiment: Experiment) -> None:
+    """One librdkafka producer of 1,000 and 10,000 partitions, also against mock brokers."""
+    mock = replace(experiment, system=replace(experiment.system, cluster_class=MockCluster))
+    for count in (1000, LARGE_COUNT):
+        for name, run in (("mock", mock), ("vrlog", experiment)):
+            prefix = f"{count:,}, {name}: "
+            with run.start_cluster(count) as cluster:
+                meter = MetricsMeter(cluster) if isinstance(cluster, VrlogCluster) else None
+                load = run.run_load(cluster, **WIDE_TOPIC_LOAD)
+                if meter is not None:
+                    meter.measure_delta().record_histograms(experiment, prefix)
+            experiment.record_value(prefix + "p50, ms", load.get_latency_ms(50))
+            experiment.record_value(prefix + "p99, ms", load.get_latency_ms())

@@ -57,6 +57,7 @@ CASES = {
     "uneven-roll": Case(dense_nodes.measure_small_disruptions),
     "dense-roll": Case(dense_nodes.measure_large_disruptions),
     "wide-capacity": Case(dense_nodes.measure_wide_capacity),
+    "client-share": Case(dense_nodes.measure_client_share),
     "format-change": Case(release_cases.measure_format_changes),
     "producers": Case(state_cases.measure_producers),
     "dense-producers": Case(state_cases.measure_dense_producers),

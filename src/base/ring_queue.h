@@ -12,9 +12,14 @@ struct RingQueue : boost::circular_buffer<Element> {
 
   template <typename Value = Element>
   Element& push_element(Value&& value) {
-    if (this->full()) this->set_capacity((2 * this->size()) + 2);
+    grow_if_full();
     this->push_back(std::forward<Value>(value));
     return this->back();
+  }
+
+  void prepend_element(Element element) {
+    grow_if_full();
+    this->push_front(std::move(element));
   }
 
   Element pop_element() {
@@ -27,6 +32,11 @@ struct RingQueue : boost::circular_buffer<Element> {
   void shrink_if_empty() {
     constexpr std::size_t kMaxIdleCapacity = 6;
     if (this->empty() && this->capacity() > kMaxIdleCapacity) this->set_capacity(0);
+  }
+
+ private:
+  void grow_if_full() {
+    if (this->full()) this->set_capacity((2 * this->size()) + 2);
   }
 };
 

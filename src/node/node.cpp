@@ -209,18 +209,19 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   }
 
   void collect_statistics(Function<void(NodeStatistics)> on_done) override {
-    all_shards_.query_all(std::mem_fn(&Shard::list_statistics),
-                          [this, on_done = std::move(on_done)](auto parts_by_shard) mutable {
-                            std::vector<ShardStatistics> shards;
-                            for (auto& parts : parts_by_shard)
-                              std::ranges::move(parts, std::back_inserter(shards));
-                            on_done({.shards = std::move(shards),
-                                     .volumes = volumes_.list_statuses(),
-                                     .agent = agent_->get_statistics(),
-                                     .metadata = agent_->get_metadata(),
-                                     .control_primary = agent_->get_control_primary(),
-                                     .problems = problem_monitor_->get_problems()});
-                          });
+    all_shards_.query_all(
+        std::mem_fn(&Shard::list_statistics),
+        [this, on_done = std::move(on_done)](auto parts_by_shard) mutable {
+          std::vector<ShardStatistics> shards;
+          for (auto& parts : parts_by_shard) std::ranges::move(parts, std::back_inserter(shards));
+          on_done({.shards = std::move(shards),
+                   .volumes = volumes_.list_statuses(),
+                   .agent = agent_->get_statistics(),
+                   .metadata = agent_->get_metadata(),
+                   .control_primary = agent_->get_control_primary(),
+                   .problems = problem_monitor_->get_problems(),
+                   .iteration_durations = distributor_->sum_iteration_durations()});
+        });
   }
 
   void collect_usage(Function<void(NodeUsage)> on_done) override {
@@ -399,7 +400,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
 
   void open_request_lanes(std::vector<NodeId> nodes, Task on_done) override {
     auto connect_shard = [nodes = std::move(nodes)](Shard& shard, Task on_shard_done) {
-      shard.get_router().get_liveness_checker().check_nodes(nodes, std::move(on_shard_done));
+      shard.get_router().get_liveness_checker().open_lanes(
+          nodes, shard.get_options().replica.failure_timeout, std::move(on_shard_done));
     };
     loop_.post_task([this, connect_shard, on_done = std::move(on_done)]() mutable {
       all_shards_.run_on_all(connect_shard, std::move(on_done));

@@ -38,6 +38,25 @@ TEST_F(ManyPrimaries, AreHandedOverInBatches) {
   EXPECT_TRUE(is_drained);
 }
 
+// The pause stands for a slow handshake.
+TEST(Drain, WaitsForRequestLanesUpToFailureTimeout) {
+  for (const Duration pause : {300ms, 2000ms}) {
+    FaultCluster cluster;
+    cluster.set_paused({2}, true);
+    TestNode& node = cluster.get_node(1);
+    bool is_prepared = false;
+    node.process->get_loop().post_task(
+        [&] { node.node->prepare_forwarding([&] { is_prepared = true; }); });
+    cluster.run_for(300ms);
+    EXPECT_FALSE(is_prepared);
+    cluster.run_for(pause - 300ms);
+    EXPECT_EQ(is_prepared, pause > node.options.replica.failure_timeout);
+    cluster.set_paused({2}, false);
+    cluster.run_for(20ms);
+    EXPECT_TRUE(is_prepared);
+  }
+}
+
 // A sweep reaches the partitions in the order of their indexes.
 class ManyIdlePrimaries : public testing::Test {
  protected:
@@ -71,7 +90,7 @@ class ManyIdlePrimaries : public testing::Test {
     cluster.run_for(10ms);
     const std::set<int> partitions = list_led_partitions(2);
     EXPECT_TRUE(partitions.contains(kBusyPartition));
-    EXPECT_LT(partitions.size(), kPartitionCount / 2);
+    EXPECT_FALSE(partitions.contains(kBusyPartition - 1));
     cluster.run_for(200ms);
     EXPECT_EQ(list_led_partitions(2).size(), kPartitionCount);
   }

@@ -19,7 +19,7 @@ void FreshnessWaitLogger::handle_tick(NodeId local_node, const ShardReplicas& re
   if (now < *next_check_time_) return;
   std::size_t replica_count = 0;
   std::set<NodeId> awaited_nodes;
-  replicas.for_each_replica([&](const replica::HostedReplica& replica) {
+  replicas.for_each_active_replica([&](const replica::HostedReplica& replica) {
     if (replica.get_protocol().is_fresh()) return;
     const vsr::ReplicaStatus status = replica.get_protocol().get_status();
     if (!status.awaits_freshness) return;

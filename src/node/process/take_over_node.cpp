@@ -10,7 +10,7 @@ namespace {
 // Clients stay with the predecessor, which knows the primaries, for at most this long after boot.
 constexpr Duration kWarmUpTimeout = 300ms;
 // The same if its groups were healthy, because thousands of replicas rejoin in batches.
-constexpr Duration kHealthyWarmUpTimeout = 3s;
+constexpr Duration kHealthyWarmUpTimeout = 5s;
 constexpr Duration kCatchUpPollInterval = 100ms;
 
 Result<BootRequest> receive_boot_request(NodeProcess& process, Channel& predecessor) {

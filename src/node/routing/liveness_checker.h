@@ -1,5 +1,7 @@
 #pragma once
 
+#include <list>
+#include <map>
 #include <set>
 #include <vector>
 
@@ -18,6 +20,10 @@ class LivenessChecker {
   // may run inside the call.
   void check_nodes(const std::vector<NodeId>& nodes, Task on_done);
 
+  // Like check_nodes, but it waits up to timeout for every unanswered probe of nodes. A TLS
+  // handshake on a busy machine can outlast a round.
+  void open_lanes(const std::vector<NodeId>& nodes, Duration timeout, Task on_done);
+
   // Makes node send a frame. Unlike a probe of check_nodes, it is not tracked.
   void send_keepalive_probe(NodeId node);
 
@@ -34,16 +40,24 @@ class LivenessChecker {
     std::vector<Task> callbacks;
   };
 
+  struct Opening {
+    std::vector<NodeId> nodes;
+    Task on_done;
+    std::unique_ptr<io::Timer> timer;
+  };
+
+  void finish_openings();
   void start_round();
   void finish_round();
 
-  const io::Clock& clock_;
+  io::EventLoop& loop_;
   RequestExchange& exchange_;
   std::map<NodeId, MonotonicTime> answer_times_;
   std::unique_ptr<io::Timer> timer_;
   std::set<NodeId> probed_nodes_;
   Round current_round_;
   Round next_round_;
+  std::list<Opening> openings_;
 };
 
 }  // namespace vrlog::node

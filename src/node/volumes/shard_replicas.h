@@ -42,6 +42,9 @@ class ShardReplicas {
   void for_each_replica(auto callback) const {
     for (const auto& part : parts_) part->replicas.for_each_replica(std::ref(callback));
   }
+  void for_each_active_replica(auto callback) const {
+    for (const auto& part : parts_) part->replicas.for_each_active_replica(std::ref(callback));
+  }
   void broadcast_event(auto event) const {
     for_each_replica([&](replica::HostedReplica& replica) { replica.send_event(event); });
   }

@@ -126,7 +126,7 @@ void HostedReplica::write_entry(const format::Entry& entry) {
             .value());
     return;
   }
-  wal_sequences_.push_back(context_.store.append_entry(entry));
+  wal_sequences_.push_element(context_.store.append_entry(entry));
   context_.owner.watch_wal_sequence(group_, wal_sequences_.back());
 }
 
@@ -367,6 +367,8 @@ void HostedReplica::run_periodic_tasks(MonotonicTime now) {
   if (is_leading()) machine_->handle_tick();
   if (++period_count_ % kPeriodsPerProbeAnswer == 0) admission_.answer_probes();
   if (cache_pin_deadline_ && *cache_pin_deadline_ <= now) cache_pin_deadline_.reset();
+  wal_sequences_.shrink_if_empty();
+  proposals_.release_memory();
   probe_stalled_disk(now);
   expire_requests(now);
   checkpointer_.handle_tick(now);

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <deque>
 #include <memory>
 #include <set>
 
 #include "base/lifetime.h"
+#include "base/ring_queue.h"
 #include "io/deferred_call.h"
 #include "replica/checkpoint/checkpointer.h"
 #include "replica/checkpoint/snapshot_source.h"
@@ -228,7 +228,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   std::optional<MonotonicTime> admission_stall_start_;
   ProposalTracker proposals_;
   std::pair<format::EpochView, Op> last_proposal_;
-  std::deque<storage::WalSequence> wal_sequences_;
+  RingQueue<storage::WalSequence> wal_sequences_;
   storage::WitnessedReplica witnessed_;
   Checkpointer checkpointer_;
   std::unique_ptr<ForkMonitor> fork_monitor_ = std::make_unique<ForkMonitor>(context_, *this);

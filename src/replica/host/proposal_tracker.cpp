@@ -22,11 +22,11 @@ void ProposalTracker::add_proposal(format::EpochView view, format::EntryId entry
   last_view_ = view;
   last_entry_ = entry;
   for (vsr::ProposalCallback& barrier : barriers_) {
-    proposals_.push_back({view, entry, std::move(barrier)});
+    proposals_.push_element({view, entry, std::move(barrier)});
   }
   barriers_.clear();
   checked_barrier_count_ = 0;
-  if (on_outcome) proposals_.push_back({view, entry, std::move(on_outcome)});
+  if (on_outcome) proposals_.push_element({view, entry, std::move(on_outcome)});
 }
 
 void ProposalTracker::resolve_proposals(format::EpochView view, format::EntryId applied) {
@@ -52,7 +52,7 @@ void ProposalTracker::start_leadership_check() {
 void ProposalTracker::finish_leadership_check(format::EpochView view, format::EntryId applied) {
   const bool is_applied = last_view_ != view || last_entry_.op <= applied.op;
   for (auto& barrier : take_first_callbacks(barriers_, std::exchange(checked_barrier_count_, 0)))
-    proposals_.push_back({view, is_applied ? applied : last_entry_, std::move(barrier)});
+    proposals_.push_element({view, is_applied ? applied : last_entry_, std::move(barrier)});
   for (auto& read : take_first_callbacks(reads_, std::exchange(checked_read_count_, 0)))
     read(vsr::Outcome::kCompleted);
   resolve_proposals(view, applied);
@@ -60,9 +60,9 @@ void ProposalTracker::finish_leadership_check(format::EpochView view, format::En
 
 void ProposalTracker::drop_waiting_barriers() {
   for (auto& barrier : std::exchange(barriers_, {}))
-    proposals_.push_back({.on_outcome = std::move(barrier)});
+    proposals_.push_element({.on_outcome = std::move(barrier)});
   for (auto& read : std::exchange(reads_, {}))
-    proposals_.push_front({.on_outcome = std::move(read)});
+    proposals_.prepend_element({.on_outcome = std::move(read)});
   checked_barrier_count_ = checked_read_count_ = 0;
 }
 

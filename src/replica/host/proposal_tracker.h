@@ -1,8 +1,8 @@
 #pragma once
 
-#include <deque>
 #include <vector>
 
+#include "base/ring_queue.h"
 #include "vsr/state_machine.h"
 
 namespace vrlog::replica {
@@ -17,7 +17,8 @@ class ProposalTracker {
 
   // on_outcome shares the outcome of the last proposal. Requires has_proposals().
   void add_follower(vsr::ProposalCallback on_outcome) {
-    proposals_.push_back({proposals_.back().view, proposals_.back().entry, std::move(on_outcome)});
+    proposals_.push_element(
+        {proposals_.back().view, proposals_.back().entry, std::move(on_outcome)});
   }
 
   // on_outcome shares the outcome of the next proposal.
@@ -39,6 +40,8 @@ class ProposalTracker {
   bool has_proposals() const { return !proposals_.empty(); }
   // Reports kUnknown for all.
   void abandon_proposals();
+  // Frees what a burst of proposals has left.
+  void release_memory() { proposals_.shrink_if_empty(); }
 
  private:
   struct Proposal {
@@ -49,7 +52,7 @@ class ProposalTracker {
 
   void complete_first(vsr::Outcome outcome);
 
-  std::deque<Proposal> proposals_;
+  RingQueue<Proposal> proposals_;
   std::vector<vsr::ProposalCallback> barriers_;
   std::vector<vsr::ProposalCallback> reads_;
   std::size_t checked_barrier_count_ = 0;

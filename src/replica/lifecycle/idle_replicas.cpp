@@ -70,8 +70,8 @@ void ReplicaSet::audit_idle_replicas() {
 
 void ReplicaSet::handle_liveness_change() {
   ++context_.liveness_generation;
-  liveness_sweep_.start_sweep([this](GroupId group) { find_replica(group)->schedule_advance(); }, 1,
-                              list_busy_groups_without_primary());
+  liveness_sweep_.start_sweep([this](GroupId group) { find_replica(group)->schedule_advance(); },
+                              kFailoverSweepSpeedup, list_busy_groups_without_primary());
 }
 
 void ReplicaSet::reconcile_primaries() {
@@ -88,12 +88,13 @@ std::vector<GroupId> ReplicaSet::list_busy_groups(
   return groups;
 }
 
-std::vector<GroupId> ReplicaSet::list_busy_groups_without_primary() {
-  return list_busy_groups([this](const HostedReplica& replica) {
+UrgentGroups ReplicaSet::list_busy_groups_without_primary() {
+  const auto lacks_primary = [this](const HostedReplica& replica) {
     const NodeId primary = replica.get_primary();
     return primary == NodeId{} ||
            (primary != context_.options.node_id && monitor_.has_node_failed(primary));
-  });
+  };
+  return {.groups = list_busy_groups(lacks_primary)};
 }
 
 }  // namespace vrlog::replica

@@ -185,6 +185,7 @@ void ReplicaSet::close_replica(GroupId group, Task on_closed) {
 
 std::vector<std::shared_ptr<const void>> ReplicaSet::take_closed_objects() {
   closed_objects_.emplace_back(context_.snapshots.take_release_queue());
+  closed_objects_.push_back(std::make_shared<decltype(slots_)>(std::exchange(slots_, {})));
   closed_objects_.push_back(store_.take_closed_slots());
   return std::move(closed_objects_);
 }

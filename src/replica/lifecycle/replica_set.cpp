@@ -102,13 +102,18 @@ GroupSweep& ReplicaSet::get_peer_sweep(NodeId node) {
 void ReplicaSet::handle_peer_connected(NodeId node) {
   // A restarted member has usually caught up after this time.
   constexpr Duration kCatchUpDelay = 100ms;
-  get_peer_sweep(node).start_sweep([=, this](GroupId group) {
+  const auto send_connection = [=, this](GroupId group) {
     HostedReplica& replica = *find_replica(group);
     replica.send_event([&](vsr::Replica& protocol, MonotonicTime now) {
       protocol.handle_peer_connected(node, now);
       if (replica.is_leading()) schedule_reconciliation(group, now + kCatchUpDelay);
     });
-  });
+  };
+  // The backlog of a busy group would soon exceed its entry cache.
+  get_peer_sweep(node).start_sweep(
+      send_connection, 1,
+      {.groups = activity_.list_busy_groups(context_.loop.get_monotonic_time()),
+       .pause_factor = 1});
 }
 
 bool ReplicaSet::is_peer_rejoining(NodeId node) const {
@@ -127,7 +132,8 @@ void ReplicaSet::handle_peer_reset(NodeId node) {
       protocol.handle_peer_reset(node, now);
     });
   };
-  get_peer_sweep(node).start_sweep(send_reset, 1, list_busy_groups_without_primary());
+  get_peer_sweep(node).start_sweep(send_reset, kFailoverSweepSpeedup,
+                                   list_busy_groups_without_primary());
 }
 
 void ReplicaSet::set_draining(bool is_draining) {
@@ -153,8 +159,10 @@ void ReplicaSet::sweep_willingness() {
   const auto send_event = [this](GroupId group) {
     send_willingness(*find_replica(group), is_willing_to_lead(slots_.at(group)));
   };
-  willingness_sweep_.start_sweep(send_event, 1,
-                                 list_busy_groups(std::mem_fn(&HostedReplica::is_leading)));
+  // Every urgent visit starts a handover, and about a third of the others do.
+  willingness_sweep_.start_sweep(
+      send_event, 1,
+      {.groups = list_busy_groups(std::mem_fn(&HostedReplica::is_leading)), .pause_factor = 2});
 }
 
 void ReplicaSet::update_repair_willingness(ReplicaSlot& slot) {
@@ -191,9 +199,15 @@ std::optional<std::pair<GroupId, std::string>> ReplicaSet::find_problem(
     problem = entry.second.describe_problem().reason;
     return !problem.empty() && is_relevant(entry.first);
   };
-  const auto previous = slots_.find(problem_group_);
-  if ((previous != slots_.end() && has_problem(*previous)) ||
-      std::ranges::any_of(std::views::reverse(slots_), has_problem)) {
+  const auto has_group_problem = [&](GroupId group) {
+    const auto found = slots_.find(group);
+    return found != slots_.end() && has_problem(*found);
+  };
+  // An idle replica has no problem.
+  if (has_group_problem(problem_group_) ||
+      (running_.size() == slots_.size()
+           ? std::ranges::any_of(std::views::reverse(ticks_.get_active_groups()), has_group_problem)
+           : std::ranges::any_of(std::views::reverse(slots_), has_problem))) {
     return std::pair(problem_group_, std::move(problem));
   }
   return std::nullopt;

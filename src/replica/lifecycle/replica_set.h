@@ -121,6 +121,13 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
     }
   }
 
+  // Omits the idle replicas, each of which votes in a started view.
+  void for_each_active_replica(auto callback) const {
+    for (const GroupId group : ticks_.get_active_groups()) {
+      if (HostedReplica* replica = find_replica(group)) callback(*replica);
+    }
+  }
+
   // Returns a running replica that satisfies predicate, or null. It starts with the groups that a
   // sweep reaches last, so that polling for the effect of a sweep is cheap.
   HostedReplica* find_replica_if(auto predicate) const {
@@ -177,6 +184,8 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   // For the sweeps that cause no write and no message.
   static constexpr std::int64_t kLocalSweepSpeedup = 6;
 
+  static constexpr std::int64_t kFailoverSweepSpeedup = 2;
+
   struct RunningReplica {
     HostedReplica* replica = nullptr;
     ReplicaSlot* slot = nullptr;
@@ -226,7 +235,8 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   // Returns the busy groups whose running replica satisfies predicate, the busiest first.
   std::vector<GroupId> list_busy_groups(
       absl::FunctionRef<bool(const HostedReplica&)> predicate) const;
-  std::vector<GroupId> list_busy_groups_without_primary();
+  // A failover takes them without a pause.
+  UrgentGroups list_busy_groups_without_primary();
   void reconcile_slot(GroupId group, ReplicaSlot& slot, MonotonicTime now);
   void reconcile_primary(GroupId group) override;
   bool awaits_peer_sweep(const HostedReplica& replica, NodeId node) const;

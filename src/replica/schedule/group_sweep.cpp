@@ -11,12 +11,12 @@ GroupSweep::GroupSweep(io::EventLoop& loop, const absl::btree_set<GroupId>& grou
       timer_(loop.create_timer([this] { visit_batch(); })) {}
 
 void GroupSweep::start_sweep(Function<void(GroupId)> visit, std::int64_t speedup,
-                             std::vector<GroupId> urgent_groups) {
+                             UrgentGroups urgent) {
   interval_ =
       get_time_per_replica(groups_.size()) * static_cast<std::int64_t>(batch_size_) / speedup;
   visit_ = std::move(visit);
-  urgent_groups_ = std::move(urgent_groups);
-  std::ranges::reverse(urgent_groups_);
+  urgent_ = std::move(urgent);
+  std::ranges::reverse(urgent_.groups);
   visited_urgent_groups_.clear();
   final_group_ = last_group_;
   has_wrapped_ = false;
@@ -32,7 +32,7 @@ bool GroupSweep::is_pending(GroupId group) const {
 
 void GroupSweep::visit_batch() {
   std::size_t count = visit_urgent_groups();
-  if (!urgent_groups_.empty()) return timer_->start_timer(Duration::zero());
+  if (!urgent_.groups.empty()) return timer_->start_timer(urgent_.pause_factor * interval_);
   while (const std::optional<GroupId> group = find_next_group()) {
     const bool is_visited = visited_urgent_groups_.contains(*group);
     if (!is_visited && count++ == batch_size_) return timer_->start_timer(interval_);
@@ -46,9 +46,9 @@ void GroupSweep::visit_batch() {
 
 std::size_t GroupSweep::visit_urgent_groups() {
   std::size_t count = 0;
-  while (count < batch_size_ && !urgent_groups_.empty()) {
-    const GroupId group = urgent_groups_.back();
-    urgent_groups_.pop_back();
+  while (count < batch_size_ && !urgent_.groups.empty()) {
+    const GroupId group = urgent_.groups.back();
+    urgent_.groups.pop_back();
     if (!groups_.contains(group) || !visited_urgent_groups_.insert(group).second) continue;
     ++count;
     visit_(group);

@@ -11,6 +11,14 @@
 
 namespace vrlog::replica {
 
+// The groups that a sweep visits before the others.
+struct UrgentGroups {
+  // In the order of their visits.
+  std::vector<GroupId> groups;
+  // The pause after a batch of them, in pauses of the other batches.
+  std::int64_t pause_factor = 0;
+};
+
 // Visits a set of groups in batches, with a pause between them. An event for thousands of replicas,
 // and the messages and writes that it causes, then delay no append by more than one batch.
 class GroupSweep {
@@ -21,9 +29,8 @@ class GroupSweep {
   // Calls visit once for each group that stays in the set, and for the first batch inside this
   // call. It replaces an unfinished sweep, and begins with the groups that it had not reached.
   // visit must not call start_sweep. speedup divides the time that get_time_per_replica allows.
-  // urgent_groups precede the others, in their order, and no pause follows a batch of them.
   void start_sweep(Function<void(GroupId)> visit, std::int64_t speedup = 1,
-                   std::vector<GroupId> urgent_groups = {});
+                   UrgentGroups urgent = {});
   bool is_running() const { return static_cast<bool>(visit_); }
   // Whether the running sweep has yet to visit group.
   bool is_pending(GroupId group) const;
@@ -38,8 +45,8 @@ class GroupSweep {
   const std::size_t batch_size_;
   const std::unique_ptr<io::Timer> timer_;
   Function<void(GroupId)> visit_;
-  // In reverse order.
-  std::vector<GroupId> urgent_groups_;
+  // Its groups are in reverse order.
+  UrgentGroups urgent_;
   absl::flat_hash_set<GroupId> visited_urgent_groups_;
   std::optional<GroupId> last_group_;
   // A sweep that began after this group wraps around, and ends with it.

@@ -11,7 +11,7 @@ namespace vrlog::replica {
 // as kMaxStepDuration allows, because librdkafka waits several times as long as a saturated shard
 // does. See journal/design/paced-rolls.md.
 constexpr Duration get_time_per_replica(std::size_t replica_count) {
-  constexpr Duration kMaxStepDuration = 1s;
+  constexpr Duration kMaxStepDuration = 2s;
   return std::clamp<Duration>(kMaxStepDuration / static_cast<std::int64_t>(replica_count + 1),
                               100us, 375us);
 }

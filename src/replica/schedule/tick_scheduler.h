@@ -27,6 +27,7 @@ class TickScheduler {
   // Only active groups are visited.
   void activate_group(GroupId group) { active_groups_.insert(group); }
   void deactivate_group(GroupId group) { active_groups_.erase(group); }
+  const absl::btree_set<GroupId>& get_active_groups() const { return active_groups_; }
   // For a replica with short timeouts. Among many replicas, the others get fewer ticks.
   void set_needs_every_tick(GroupId group, bool needs_every_tick);
 

@@ -49,6 +49,21 @@ TEST_F(GroupSweepTest, VisitsOneBatchAtOnceAndOneInEachInterval) {
   EXPECT_FALSE(sweep.is_running());
 }
 
+TEST_F(GroupSweepTest, VisitsUrgentGroupsFirstAndOnce) {
+  for (const std::int64_t pause_factor : {0, 2}) {
+    indexes.clear();
+    UrgentGroups urgent{.pause_factor = pause_factor};
+    for (const std::uint32_t index : {4, 9, 1, 3})
+      urgent.groups.push_back({kFirstUserTopic, index});
+    sweep.start_sweep([this](GroupId group) { indexes.push_back(group.partition); }, 1, urgent);
+    EXPECT_THAT(list_pending_indexes(), ElementsAre(0, 2, 3));
+    world.run_for(kInterval / 2);
+    EXPECT_EQ(indexes.size(), pause_factor == 0 ? 4 : 2);
+    world.run_for(1s);
+    EXPECT_THAT(indexes, ElementsAre(4, 1, 3, 0, 2));
+  }
+}
+
 TEST_F(GroupSweepTest, RepeatedSweepsStarveNoGroup) {
   start_sweep();
   start_sweep();

@@ -1,0 +1,35 @@
+#include "replica/schedule/activity_ranking.h"
+
+#include <gmock/gmock.h>
+
+namespace vrlog::replica {
+namespace {
+
+using testing::ElementsAre;
+
+TEST(ActivityRanking, OrdersGroupsByRecentAppends) {
+  const GroupId burst{kFirstUserTopic, 0};
+  const GroupId steady{kFirstUserTopic, 1};
+  const GroupId without_records{kFirstUserTopic, 2};
+  ActivityRanking ranking;
+  MonotonicTime now;
+  // The position at a boot is no activity.
+  for (const GroupId group : {burst, steady, without_records})
+    ranking.record_position(group, Op{100}, Offset{100}, now);
+  EXPECT_THAT(ranking.list_busy_groups(now), ElementsAre());
+  ranking.record_position(burst, Op{164}, Offset{164}, now);
+  ranking.record_position(without_records, Op{200}, Offset{100}, now);
+  for (int second = 1; second <= 45; ++second) {
+    now += 1s;
+    ranking.record_position(steady, Op{100} + second, Offset{100} + second, now);
+    if (second == 10) {
+      EXPECT_THAT(ranking.list_busy_groups(now), ElementsAre(burst, steady));
+    } else if (second == 30) {
+      EXPECT_THAT(ranking.list_busy_groups(now), ElementsAre(steady, burst));
+    }
+  }
+  EXPECT_THAT(ranking.list_busy_groups(now), ElementsAre(steady));
+}
+
+}  // namespace
+}  // namespace vrlog::replica
