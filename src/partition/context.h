@@ -1,6 +1,6 @@
 #pragma once
 
-#include "io/running_clock.h"
+#include "io/clock.h"
 #include "partition/leadership_evidence.h"
 #include "partition/partition.h"
 #include "partition/partition_state.h"
@@ -16,7 +16,7 @@ struct Context {
   vsr::StateMachineHost& host;
   io::EventLoop& loop;
   storage::SegmentCache& cache;
-  io::RunningClock clock;
+  const io::Clock& clock;
   storage::SegmentLog segments;
   TopicConfig config{.retention_ms = -1};
   PartitionState state;
