@@ -45,7 +45,9 @@ std::optional<RollOrder> find_roll_order(const ClusterMetadata& metadata, NodeId
   return RollOrder{.roll_id = roll->id,
                    .release = roll->release,
                    .is_roll_back = roll->is_roll_back(),
-                   .state = step->state};
+                   .state = step->state,
+                   .is_successor = step->state == StepState::kUpgrading &&
+                                   step->process_id != process && step->build_id == info->build_id};
 }
 
 }  // namespace vrlog::control

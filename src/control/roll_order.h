@@ -20,6 +20,8 @@ struct RollOrder {
   std::string release;
   bool is_roll_back = false;
   StepState state = StepState::kUnchecked;
+  // The process has the build that passed the check, and follows the one that was told to upgrade.
+  bool is_successor = false;
 
   bool operator==(const RollOrder&) const = default;
 };

@@ -48,7 +48,8 @@ def run_query(address, expression):
 def test_every_query_has_a_result_during_a_roll(cluster, prometheus_address):
     def run_queries():
         results.update({key: run_query(prometheus_address, text) for key, text in QUERIES.items()})
-        return all(results.values()) and results["Consumer lag in time", "A"][0] > 0
+        return (all(results.values()) and results["Consumer lag in time", "A"][0] > 0
+                and len(results["Append p99 by build", "A"]) == 2)
 
     results = {}
     cluster.create_topic("events", 3)
@@ -65,4 +66,3 @@ def test_every_query_has_a_result_during_a_roll(cluster, prometheus_address):
     assert results["Nodes finished", "A"] == [pytest.approx(1 / 3)]
     assert results["Time left", "A"] == [pytest.approx(6 * 3600, rel=0.02)]
     assert sorted(results["Nodes by build", "A"]) == [1, 2]
-    assert len(results["Append p99 by build", "A"]) == 2

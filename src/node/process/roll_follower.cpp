@@ -32,6 +32,14 @@ class RollRequester final : public UpgradeRequester {
   std::optional<Error> failure_;
 };
 
+bool is_running(const NodeConfig& config, const RollOrder& order, const std::string& binary) {
+  const std::optional<std::string> own_binary = find_own_binary();
+  if (own_binary == binary) return true;
+  // binary can be a script that executes another file.
+  return order.is_successor && !order.is_roll_back && own_binary &&
+         find_previous_binary(config) != *own_binary;
+}
+
 nlohmann::json make_problem_report(const Error& error) { return {{"problem", error.message}}; }
 
 }  // namespace
@@ -50,7 +58,7 @@ Result<bool> RollFollower::follow_order() {
   Result<bool> must_exit = false;
   if (!binary) {
     send_report(*order, make_problem_report(binary.error()));
-  } else if (find_own_binary() == *binary) {
+  } else if (is_running(runtime.get_config(), *order, *binary)) {
     send_report(*order,
                 {{"build_id", runtime.get_config().options.build_id}, {"is_running", true}});
   } else {

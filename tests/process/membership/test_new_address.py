@@ -1,5 +1,6 @@
 """Nodes that return under their names with new IP addresses, and the probes that pace them."""
 
+import socket
 import subprocess
 
 import pytest
@@ -15,8 +16,11 @@ def pods(tmp_path):
     settings = {"profile": "small", "client_address_ttl": "3s", "primary_return_delay": "0s"}
     with run_namespace_cluster(tmp_path, 3, settings, cluster_type=PodCluster) as cluster:
         cluster.create_topic("events", 3)
-        cluster.consume_lines("events")
-        wait_until((cluster.get_data_directory(3) / "client-address").exists, "the file")
+        # A node records its address once it has had a client.
+        for node_id in cluster.node_ids:
+            socket.create_connection(cluster.get_kafka_address(node_id).split(":")).close()
+        for node_id in cluster.node_ids:
+            wait_until((cluster.get_data_directory(node_id) / "client-address").exists, "the file")
         yield cluster
 
 
@@ -50,6 +54,20 @@ def test_node_leads_only_after_its_name_resolves_and_client_caches_expire(pods):
     wait_until(lambda: "client_address_ttl=3s" in get_blocker(), "the lookup")
     pods.wait_until_ready(3)
     wait_until(lambda: 3 in list_leaders(pods), "the return of a primary")
+
+
+def test_cluster_serves_at_once_when_every_address_is_new(pods):
+    pods.produce_lines("events", ["a"])
+    for node_id in pods.node_ids:
+        path = pods.get_node_directory(node_id) / "node.toml"
+        path.write_text(path.read_text().replace('"3s"', '"1h"'))
+    pods.run_dev("kill", *pods.node_ids)
+    for node_id in pods.node_ids:
+        pods.delete_pod(node_id)
+    pods.start_nodes(pods.node_ids)
+    pods.produce_lines("events", ["b"])
+    assert sorted(pods.consume_lines("events")) == ["a", "b"]
+    assert not any(map(pods.passes_probe, pods.node_ids))
 
 
 def test_restart_on_the_same_address_does_not_wait(pods):

@@ -1,10 +1,10 @@
-"""`vrlog upgrade start` on real processes. tests/unit/control/fleet_roll_test.cpp has its rules."""
+"""`vrlog upgrade start` on real processes. tests/scenarios/fleet_roll_test.cpp has its rules."""
 
 import pytest
 
 from harness.commands import VRLOG, run_command, wait_until
-from harness.fleet_roll import (get_roll, install_defective_release, install_release, list_nodes_on,
-                                wait_for_roll)
+from harness.fleet_roll import (get_release_path, get_roll, install_defective_release,
+                                install_release, list_nodes_on, wait_for_roll)
 from harness.load import STOCK_TIMEOUTS, Load
 from harness.releases.release_binaries import PREVIOUS_FORMAT, PREVIOUS_RELEASE
 from harness.upgrade import get_linked_binary, upgrade_node
@@ -33,7 +33,7 @@ def test_roll_under_load_and_its_roll_back(start_cluster):
     upgrade_node(cluster, 2, PREVIOUS_RELEASE)
 
 
-def test_check_names_the_nodes_that_cannot_run_the_release(start_cluster, tmp_path):
+def test_check_names_the_nodes_that_cannot_run_the_release(start_cluster):
     cluster = start_cluster(3)
     install_release(cluster, "next")
     link = cluster.get_node_directory(2) / "releases"
@@ -71,6 +71,36 @@ def test_roll_survives_a_control_failover_and_takes_up_a_returning_node(start_cl
     cluster.run_dev("start", 2, absent_node)
     wait_for_roll(cluster, state="complete")
     assert list_nodes_on(cluster, binary) == cluster.node_ids
+
+
+def install_script(cluster, name, command):
+    path = get_release_path(cluster, name)
+    path.write_text(f'#!/bin/sh\nexec {command} "$@"\n')
+    path.chmod(0o755)
+
+
+def test_release_that_is_a_script_is_started_once(start_cluster):
+    cluster = start_cluster(1)
+    binary = install_release(cluster, "next")
+    install_script(cluster, "script", binary)
+    start_roll(cluster, "script")
+    wait_for_roll(cluster, state="complete")
+    assert list_nodes_on(cluster, binary) == [1]
+    assert cluster.read_log(1).count("event=takeover_completed") == 1
+
+
+def test_release_that_cannot_boot_pauses_and_its_node_returns(start_cluster):
+    cluster = start_cluster(3)
+    binary = install_release(cluster, "next")
+    # The preflight takes no lock.
+    install_script(cluster, "failing",
+                   f"strace -f -o /dev/null -e trace=flock -e inject=flock:error=EIO {binary}")
+    result = start_roll(cluster, "failing", "--wait", expected_status=1)
+    assert "failed to boot or catch up" in result.stdout
+    wait_until(lambda: cluster.query_admin("upgrade", "status")["blocked_builds"], "the block")
+    cluster.run_admin("upgrade", "abort")
+    assert "is blocked" in start_roll(cluster, "next", expected_status=1).stdout
+    assert list_nodes_on(cluster, VRLOG) == cluster.node_ids
 
 
 @pytest.mark.parametrize("defect, expected_reason", [
