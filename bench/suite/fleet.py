@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import Any
 
 from harness.commands import copy_as_new_build
+from suite.fleet_events import EventRecorder
 from suite.metadata_clients import Credentials, MetadataClient, run_client_burst
 from suite.processes import (BenchmarkError, capture_output, format_flags, measure_seconds,
                              poll_until, read_cpu_seconds, read_peak_resident_mib)
@@ -26,6 +27,8 @@ BUILD_DIRECTORY = Path(__file__).resolve().parents[2] / "build"
 REPLICA_COUNTS = {"three": 3, "five": 5}
 IDLE_SECONDS = 5
 CLIENTS_PER_PROCESS = 1000
+ROLL_EVENTS = ("permit_granted", "node_down", "control_primary_started", "control_quorum_lost",
+               "control_session_started", "roll_paused", "client_migration", "view_change_started")
 
 
 def print_figure(name: str, value: object) -> None:
@@ -182,7 +185,8 @@ def measure_client_burst(fleet: Fleet) -> None:
 
 def measure_roll(fleet: Fleet, has_burst: bool) -> None:
     def roll_racks() -> None:
-        for first_index in range(min(fleet.arguments.racks, len(fleet.node_ids))):
+        for first_index in range(min(fleet.arguments.rolled_racks or fleet.arguments.racks,
+                                     len(fleet.node_ids))):
             fleet.run_dev("roll", "--binary", binary,
                           *fleet.node_ids[first_index::fleet.arguments.racks])
 
@@ -192,10 +196,20 @@ def measure_roll(fleet: Fleet, has_burst: bool) -> None:
             if has_burst:
                 time.sleep(IDLE_SECONDS)
                 measure_client_burst(fleet)
-            print_figure("Roll of all nodes, one rack at a time, s", roll.result())
+            print_figure("Roll, one rack at a time, s", roll.result())
 
     binary = copy_as_new_build(fleet.arguments.vrlog, fleet.directory / f"vrlog-{time.time_ns()}")
-    fleet.run_under_load("a roll and a burst of clients" if has_burst else "a roll", roll_fleet)
+    recorder = EventRecorder(fleet.directory)
+    try:
+        with recorder:
+            fleet.run_under_load("a roll and a burst of clients" if has_burst else "a roll",
+                                 roll_fleet)
+    finally:
+        print_figure("Busy cores in each 5 s", " ".join(map(str, recorder.busy_core_counts)))
+        print_figure("Events", ", ".join(f"{name} {recorder.event_counts[name]}"
+                                         for name in ROLL_EVENTS))
+    if recorder.event_counts["control_quorum_lost"] > 0:
+        raise BenchmarkError("the control group lost its quorum during the roll")
     fleet.wait_until_healthy()
 
 
@@ -327,6 +341,7 @@ def main() -> None:
     for name in ("vrlog", "vrlog-bench"):
         parser.add_argument(f"--{name}", type=Path, default=BUILD_DIRECTORY / "release" / name)
     parser.add_argument("--data-directory", type=Path, default=BUILD_DIRECTORY)
+    parser.add_argument("--rolled-racks", type=int, help="default: all racks")
     parser.add_argument("--secure", action="store_true", help="use TLS and SCRAM")
     parser.add_argument("--steps", nargs="+", choices=STEPS, default=list(STEPS))
     arguments = parser.parse_args()

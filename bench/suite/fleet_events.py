@@ -1,0 +1,51 @@
+"""Counts the events that the nodes of a `vrlog dev` cluster log, and the machine's CPU time."""
+
+import os
+import re
+import threading
+from collections import Counter
+from pathlib import Path
+
+EVENT_PATTERN = re.compile(rb" event=(\w+)")
+CPU_SAMPLE_INTERVAL_S = 5
+
+
+def read_busy_seconds() -> float:
+    """Returns the user, nice, system, irq and softirq time of all CPUs."""
+    fields = list(map(int, Path("/proc/stat").read_text().split()[1:8]))
+    return (sum(fields) - fields[3] - fields[4]) / os.sysconf("SC_CLK_TCK")
+
+
+class EventRecorder:
+    """Records from __enter__ to __exit__."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.event_counts: Counter[str] = Counter()
+        self.busy_core_counts: list[int] = []
+        self._start_sizes: dict[Path, int] = {}
+        self._is_stopped = threading.Event()
+        self._sampler = threading.Thread(target=self._sample_cpus)
+
+    def __enter__(self) -> "EventRecorder":
+        self._start_sizes = {path: path.stat().st_size for path in self._list_logs()}
+        self._sampler.start()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._is_stopped.set()
+        self._sampler.join()
+        for path in self._list_logs():
+            text = path.read_bytes()[self._start_sizes.get(path, 0):]
+            self.event_counts.update(map(bytes.decode, EVENT_PATTERN.findall(text)))
+
+    def _list_logs(self) -> list[Path]:
+        return list(self.directory.glob("node-*/*.log"))
+
+    def _sample_cpus(self) -> None:
+        previous_seconds = read_busy_seconds()
+        while not self._is_stopped.wait(CPU_SAMPLE_INTERVAL_S):
+            seconds = read_busy_seconds()
+            self.busy_core_counts.append(
+                round((seconds - previous_seconds) / CPU_SAMPLE_INTERVAL_S))
+            previous_seconds = seconds
