@@ -1,6 +1,7 @@
 #include "control/cluster_settings.h"
 
 #include "base/user_names.h"
+#include "control/partition_limits.h"
 #include "control/policy/layout.h"
 #include "control/setting_rules.h"
 #include "format/features.h"
@@ -11,7 +12,7 @@ namespace {
 constexpr SettingRule kAutomaticCreation{
     .name = "auto.create.topics.enable", .default_value = "false", .alternatives = "true"};
 constexpr SettingRule kPartitionCount{"num.partitions", "1", kPlainUnits, 1,
-                                      kMaxTopicPartitionCount};
+                                      kLegacyPartitionLimits.max_topic_count};
 // A new cluster sets it. It is off in others, so that no roll locks out their clients.
 constexpr SettingRule kAnonymousRestriction{
     .name = kAnonymousRestrictionSetting, .default_value = "false", .alternatives = "true"};

@@ -6,8 +6,6 @@
 // TopicState of kControlTopic.
 namespace vrlog::control {
 
-inline constexpr std::uint32_t kMaxTopicPartitionCount = 10'000;
-
 std::vector<EffectiveSetting> list_cluster_settings(const ClusterMetadata& metadata);
 
 // No value restores the default.

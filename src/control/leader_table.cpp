@@ -4,6 +4,12 @@
 #include "format/encoder.h"
 
 namespace vrlog::control {
+namespace {
+
+// A longer history saves little against the whole bucket.
+constexpr std::size_t kMaxChangeCount = 32;
+
+}  // namespace
 
 LeaderInfo make_leader_info(NodeId leader, const GroupReport& report) {
   return {.group = report.group,
@@ -13,38 +19,58 @@ LeaderInfo make_leader_info(NodeId leader, const GroupReport& report) {
 }
 
 bool LeaderTable::merge_leader(const LeaderInfo& leader) {
-  const auto [entry, is_new] = leaders_.try_emplace(leader.group, leader);
-  if (!is_new) {
-    if (leader.leader_epoch < entry->second.leader_epoch || leader == entry->second) return false;
-    toggle_digest(entry->second);
-    entry->second = leader;
-  }
+  const LeaderInfo* known = find_leader(leader.group);
+  if (known != nullptr && (leader.leader_epoch < known->leader_epoch || leader == *known))
+    return false;
+  const std::size_t index = get_bucket_index(leader.group);
+  Bucket& bucket = buckets_[index];
+  if (bucket.changes.size() >= std::min(kMaxChangeCount, bucket.leaders.size() + 1))
+    bucket.changes.erase(bucket.changes.begin());
+  bucket.changes.push_back({digests_[index], leader.group});
+  if (known != nullptr) toggle_digest(*known);
   toggle_digest(leader);
+  bucket.leaders.set_value(leader.group, leader);
+  topics_.insert(leader.group.topic);
   return true;
 }
 
 void LeaderTable::remove_deleted_topics(const ClusterMetadata& metadata) {
-  std::erase_if(leaders_, [&](const auto& entry) {
-    const bool is_deleted = metadata.is_topic_deleted(entry.first.topic);
-    if (is_deleted) toggle_digest(entry.second);
-    return is_deleted;
+  absl::erase_if(topics_, [&](TopicId topic) {
+    if (!metadata.is_topic_deleted(topic)) return false;
+    for (Bucket& bucket : buckets_) {
+      for (auto entry = bucket.leaders.lower_bound(GroupId{topic, 0});
+           entry != bucket.leaders.end() && entry->first.topic == topic;
+           entry = bucket.leaders.lower_bound(GroupId{topic, 0})) {
+        toggle_digest(entry->second);
+        bucket.leaders.erase(GroupId{entry->first});
+        bucket.changes.clear();
+      }
+    }
+    return true;
   });
 }
 
 const LeaderInfo* LeaderTable::find_leader(GroupId group) const {
-  const auto found = leaders_.find(group);
-  return found == leaders_.end() ? nullptr : &found->second;
+  const auto& leaders = buckets_[get_bucket_index(group)].leaders;
+  const auto found = leaders.find(group);
+  return found == leaders.end() ? nullptr : &found->second;
 }
 
-std::vector<LeaderInfo> LeaderTable::list_differences(
-    const std::vector<std::uint64_t>& other_digests) const {
+std::vector<LeaderInfo> LeaderTable::list_differences(std::vector<std::uint64_t>& other_digests,
+                                                      std::size_t max_count) const {
+  other_digests.resize(kBucketCount);
   std::vector<LeaderInfo> differences;
-  if (other_digests == digests_) return differences;
-  for (const auto& [group, leader] : leaders_) {
-    const std::size_t index = get_bucket_index(group);
-    if (index >= other_digests.size() || other_digests[index] != digests_[index]) {
-      differences.push_back(leader);
+  for (std::size_t index = 0; index < kBucketCount && differences.size() < max_count; ++index) {
+    const std::uint64_t digest = std::exchange(other_digests[index], digests_[index]);
+    if (digest == digests_[index]) continue;
+    const Bucket& bucket = buckets_[index];
+    auto change = std::ranges::find(bucket.changes, digest, &Change::previous_digest);
+    if (change == bucket.changes.end()) {
+      for (const auto& [group, leader] : bucket.leaders) differences.push_back(leader);
     }
+    std::set<GroupId> groups;
+    for (; change != bucket.changes.end(); ++change) groups.insert(change->group);
+    for (const GroupId group : groups) differences.push_back(bucket.leaders.at(group));
   }
   return differences;
 }

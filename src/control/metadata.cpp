@@ -35,14 +35,23 @@ Result<> validate_delta(const ClusterMetadata& base, const MetadataDelta& delta)
   return {};
 }
 
-void apply_topic_changes(ClusterMetadata& metadata, const MetadataDelta& delta,
-                         ClusterMetadata::TopicCopies& copies) {
+void apply_node_changes(ClusterMetadata& metadata, const std::vector<NodeInfo>& nodes) {
+  for (const NodeInfo& node : nodes) {
+    if (const NodeInfo* previous = metadata.find_node(node.id))
+      metadata.node_summary.remove_node(*previous);
+    metadata.node_summary.add_node(node);
+    metadata.nodes.set_value(node.id, std::make_shared<const NodeInfo>(node));
+  }
+}
+
+void apply_topic_changes(ClusterMetadata& metadata, const MetadataDelta& delta) {
+  std::map<TopicId, std::shared_ptr<Topic>> copies;
   const auto get_mutable_topic = [&](TopicId id) -> Topic& {
     std::shared_ptr<Topic>& copy = copies[id];
-    std::shared_ptr<const Topic>& shared = metadata.topics[id];
-    if (!shared || shared != copy) {
-      copy = shared ? std::make_shared<Topic>(*shared) : std::make_shared<Topic>();
-      shared = copy;
+    if (!copy) {
+      const Topic* shared = metadata.find_topic(id);
+      copy = shared != nullptr ? std::make_shared<Topic>(*shared) : std::make_shared<Topic>();
+      metadata.topics.set_value(id, copy);
     }
     return *copy;
   };
@@ -51,17 +60,16 @@ void apply_topic_changes(ClusterMetadata& metadata, const MetadataDelta& delta,
     // A renamed topic releases its old name.
     if (const auto old = metadata.topic_ids.find(topic.name);
         old != metadata.topic_ids.end() && old->second == definition.id)
-      metadata.topic_ids.erase(old);
+      metadata.topic_ids.erase(topic.name);
     static_cast<TopicDefinition&>(topic) = definition;
     topic.config = make_topic_config(definition);
-    metadata.topic_ids[definition.name] = definition.id;
+    metadata.topic_ids.set_value(definition.name, definition.id);
     if (definition.id == kControlTopic)
       metadata.lineage = std::make_shared<const Lineage>(*decode_lineage(definition));
   }
   for (const auto& [group, assignment] : delta.assignments) {
-    auto& partitions = get_mutable_topic(group.topic).partitions;
-    if (group.partition == partitions.size()) partitions.emplace_back();
-    partitions[group.partition] = std::make_shared<const Assignment>(assignment);
+    get_mutable_topic(group.topic)
+        .partitions.set_element(group.partition, std::make_shared<const Assignment>(assignment));
   }
   for (const TopicId id : delta.deleted_topics) {
     if (const Topic* topic = metadata.find_topic(id)) metadata.topic_ids.erase(topic->name);
@@ -77,6 +85,29 @@ void apply_quota_changes(ClusterMetadata& metadata, QuotaTable quotas) {
 }
 
 }  // namespace
+
+void NodeSummary::add_node(const NodeInfo& node) {
+  if (node.permit) {
+    permit_holders.insert(node.id);
+  } else {
+    ++settled_builds[node.build_id];
+  }
+  if (node.state == NodeState::kDecommissioned) return;
+  ++node_count;
+  ++max_command_sizes[node.max_command_size];
+  ++max_format_versions[node.format_versions.max];
+}
+
+void NodeSummary::remove_node(const NodeInfo& node) {
+  const auto remove_value = [](auto& counts, const auto& value) {
+    if (--counts.at(value) == 0) counts.erase(value);
+  };
+  if (permit_holders.erase(node.id) == 0) remove_value(settled_builds, node.build_id);
+  if (node.state == NodeState::kDecommissioned) return;
+  --node_count;
+  remove_value(max_command_sizes, node.max_command_size);
+  remove_value(max_format_versions, node.format_versions.max);
+}
 
 bool Assignment::is_moving() const {
   return target_nodes.size() != membership.members.size() ||
@@ -137,11 +168,8 @@ const User* ClusterMetadata::find_user(std::string_view name) const {
 }
 
 std::size_t ClusterMetadata::get_max_command_size() const {
-  std::uint32_t size = UINT32_MAX;
-  for (const auto& [id, node] : nodes) {
-    if (node->state != NodeState::kDecommissioned) size = std::min(size, node->max_command_size);
-  }
-  return size;
+  const auto& sizes = node_summary.max_command_sizes;
+  return sizes.empty() ? UINT32_MAX : sizes.begin()->first;
 }
 
 FormatVersion ClusterMetadata::get_format_version() const {
@@ -165,11 +193,6 @@ bool ClusterMetadata::includes_version(BranchId branch, MetadataVersion copy_ver
 }
 
 Result<> ClusterMetadata::apply_delta(const MetadataDelta& delta) {
-  TopicCopies copies;
-  return apply_delta(delta, copies);
-}
-
-Result<> ClusterMetadata::apply_delta(const MetadataDelta& delta, TopicCopies& copies) {
   if (delta.cluster_id) {
     TRY(validate_delta(ClusterMetadata{}, delta));
     *this = ClusterMetadata{.cluster_id = *delta.cluster_id};
@@ -187,11 +210,11 @@ Result<> ClusterMetadata::apply_delta(const MetadataDelta& delta, TopicCopies& c
   if (delta.formats) formats = *delta.formats;
   if (delta.roll) roll = *delta.roll;
   if (delta.rebalance) rebalance = *delta.rebalance;
-  for (const NodeInfo& node : delta.nodes) nodes[node.id] = std::make_shared<const NodeInfo>(node);
-  apply_topic_changes(*this, delta, copies);
+  apply_node_changes(*this, delta.nodes);
+  apply_topic_changes(*this, delta);
   for (const auto& [name, user] : delta.users) {
     if (user) {
-      users[name] = std::make_shared<const User>(*user);
+      users.set_value(name, std::make_shared<const User>(*user));
     } else {
       users.erase(name);
     }
@@ -200,7 +223,7 @@ Result<> ClusterMetadata::apply_delta(const MetadataDelta& delta, TopicCopies& c
   if (get_format_version() >= previous_format || delta.cluster_id) return {};
   MetadataDelta snapshot = make_snapshot();
   clear_newer_fields(snapshot, get_format_version());
-  return apply_delta(snapshot, copies);
+  return apply_delta(snapshot);
 }
 
 MetadataDelta ClusterMetadata::make_snapshot() const {

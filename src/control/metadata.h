@@ -3,6 +3,7 @@
 #include <memory>
 #include <string_view>
 
+#include "base/shared_containers.h"
 #include "control/lineage.h"
 #include "control/records.h"
 
@@ -11,11 +12,25 @@ namespace vrlog::control {
 struct Topic : TopicDefinition {
   // Derived from settings.
   TopicConfig config;
-  std::vector<std::shared_ptr<const Assignment>> partitions;
+  SharedVector<std::shared_ptr<const Assignment>> partitions;
+};
+
+// What frequent decisions need to know about all nodes.
+struct NodeSummary {
+  // These three omit decommissioned nodes. The maps count the nodes that have each value.
+  std::size_t node_count = 0;
+  std::map<std::uint32_t, std::size_t> max_command_sizes;
+  std::map<FormatVersion, std::size_t> max_format_versions;
+  std::set<NodeId> permit_holders;
+  // Counts the nodes without a permit that run each build ID.
+  std::map<std::string, std::size_t> settled_builds;
+
+  void add_node(const NodeInfo& node);
+  void remove_node(const NodeInfo& node);
 };
 
 // The replicated state of the cluster. Copies share their unchanged records, so a record whose
-// address is equal in two versions has not changed between them.
+// address is equal in two versions has not changed between them. A delta invalidates all iterators.
 struct ClusterMetadata {
   // ClusterId{} until the node has joined a cluster.
   ClusterId cluster_id;
@@ -29,11 +44,12 @@ struct ClusterMetadata {
   RebalanceState rebalance;
   // Derived from the settings of kControlTopic.
   std::shared_ptr<const Lineage> lineage = std::make_shared<const Lineage>();
-  std::map<NodeId, std::shared_ptr<const NodeInfo>> nodes;
+  SharedMap<NodeId, std::shared_ptr<const NodeInfo>> nodes;
+  NodeSummary node_summary;
   // Includes kControlTopic, and kConsumerGroupTopic once it exists.
-  std::map<TopicId, std::shared_ptr<const Topic>> topics;
-  std::map<std::string, TopicId, std::less<>> topic_ids;
-  std::map<std::string, std::shared_ptr<const User>, std::less<>> users;
+  SharedMap<TopicId, std::shared_ptr<const Topic>> topics;
+  SharedMap<std::string, TopicId> topic_ids;
+  SharedMap<std::string, std::shared_ptr<const User>> users;
   // Null if there is no quota.
   std::shared_ptr<const QuotaTable> quotas;
 
@@ -74,10 +90,6 @@ struct ClusterMetadata {
 
   // delta is a snapshot or has the next version. An error leaves the metadata unchanged.
   Result<> apply_delta(const MetadataDelta& delta);
-  // Copies each topic only once in a series of calls with the same copies, and then changes it in
-  // place. The metadata must not be copied during the series.
-  using TopicCopies = std::map<TopicId, std::shared_ptr<Topic>>;
-  Result<> apply_delta(const MetadataDelta& delta, TopicCopies& copies);
   MetadataDelta make_snapshot() const;
 };
 

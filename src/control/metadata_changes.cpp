@@ -22,23 +22,24 @@ bool affects_all_groups(const ClusterMetadata& previous, const ClusterMetadata& 
 
 void for_each_changed_group(const ClusterMetadata* previous, const ClusterMetadata& current,
                             absl::FunctionRef<void(GroupId, const Assignment*)> callback) {
-  for (const auto& [id, topic] : current.topics) {
-    const Topic* old_topic = previous != nullptr ? previous->find_topic(id) : nullptr;
-    if (old_topic == topic.get()) continue;
-    const bool is_comparable =
-        old_topic != nullptr && encode_definition(*old_topic) == encode_definition(*topic);
-    for (std::uint32_t index = 0; index < topic->partitions.size(); ++index) {
-      if (!is_comparable || index >= old_topic->partitions.size() ||
-          old_topic->partitions[index] != topic->partitions[index]) {
-        callback({.topic = id, .partition = index}, topic->partitions[index].get());
-      }
-    }
-  }
-  if (previous == nullptr) return;
-  for (const auto& [id, topic] : previous->topics) {
-    if (current.topics.contains(id)) continue;
+  static const ClusterMetadata kNoMetadata;
+  static const Topic kNoTopic;
+  std::vector<const Topic*> removed_topics;
+  current.topics.for_each_difference(
+      (previous != nullptr ? *previous : kNoMetadata).topics,
+      [&](TopicId id, const auto* old_topic, const auto* new_topic) {
+        if (new_topic == nullptr) return removed_topics.push_back(old_topic->get());
+        const Topic& topic = **new_topic;
+        const bool is_comparable =
+            old_topic != nullptr && encode_definition(**old_topic) == encode_definition(topic);
+        topic.partitions.for_each_difference(
+            (is_comparable ? **old_topic : kNoTopic).partitions, [&](std::size_t index) {
+              callback({id, static_cast<std::uint32_t>(index)}, topic.partitions[index].get());
+            });
+      });
+  for (const Topic* topic : removed_topics) {
     for (std::uint32_t index = 0; index < topic->partitions.size(); ++index)
-      callback({.topic = id, .partition = index}, nullptr);
+      callback({.topic = topic->id, .partition = index}, nullptr);
   }
 }
 

@@ -1,5 +1,6 @@
 #include "control/metadata_format.h"
 
+#include "control/partition_limits.h"
 #include "base/user_names.h"
 #include "format/encoder.h"
 #include "format/entry_limits.h"
@@ -27,6 +28,11 @@ void clear_newer_fields(MetadataDelta& snapshot, FormatVersion version) {
 }
 
 std::string find_topic_revert_blocker(const Topic& topic, FormatVersion version) {
+  if (!has_feature(version, Feature::kPartitionLimits) &&
+      topic.partitions.size() > kLegacyPartitionLimits.max_topic_count) {
+    return fmt::format("topic {:?} with more than {} partitions; delete it", topic.name,
+                       kLegacyPartitionLimits.max_topic_count);
+  }
   if (!has_feature(version, Feature::kMirrorTargets) && topic.config.is_mirror_target)
     return fmt::format("the mirror target {:?}; promote or delete it", topic.name);
   if (!has_feature(version, Feature::kLargeEntries) &&
@@ -39,6 +45,14 @@ std::string find_metadata_revert_blocker(const ClusterMetadata& metadata, Format
   if (const auto& roll = metadata.roll.fleet_roll;
       roll && roll->is_active() && !has_feature(version, Feature::kFleetRolls))
     return fmt::format("the roll to release {:?}; wait for its end, or abort it", roll->release);
+  std::size_t partition_count = 0;
+  for (const auto& [id, topic] : metadata.topics)
+    partition_count += topic->is_internal() ? 0 : topic->partitions.size();
+  if (!has_feature(version, Feature::kPartitionLimits) &&
+      partition_count > kLegacyPartitionLimits.max_cluster_count) {
+    return fmt::format("{} partitions; delete and purge topics until at most {} remain",
+                       partition_count, kLegacyPartitionLimits.max_cluster_count);
+  }
   if (metadata.quotas && !has_feature(version, Feature::kQuotas))
     return "client quotas; delete those that `vrlog quota list` shows";
   for (const auto& [name, user] : metadata.users) {

@@ -1,10 +1,14 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 
 #include "base/time.h"
 
 namespace vrlog::control {
+
+// From this many nodes on, the control group has its nodes to itself and limits its message rate.
+inline constexpr std::size_t kMinLargeClusterSize = 128;
 
 struct ControlOptions {
   Duration heartbeat_interval = 500ms;

@@ -1,12 +1,17 @@
 #include "node/client_migration.h"
 
 #include "base/log.h"
+#include "control/rate_limit.h"
 #include "node/health/health_monitor.h"
 
 namespace vrlog::node {
 namespace {
 
 constexpr std::uint64_t kTicksPerSelection = 4;
+// Each notice costs every node about ten messages, so the false ones of an overload would prolong
+// it. The burst covers two reporters for each node of a rack.
+constexpr Duration kNoticeInterval = 500ms;
+constexpr int kMaxNoticeBurstCount = 128;
 
 }  // namespace
 
@@ -69,6 +74,9 @@ void ClientMigration::pass_on_notice(SilenceNotice notice) {
       peers.format_level < SilenceNotice::kFirstVersion) {
     return;
   }
+  const MonotonicTime now = shards_.loop.get_monotonic_time();
+  if (now < next_notice_time_) return;
+  control::charge_event(next_notice_time_, now, kNoticeInterval, kMaxNoticeBurstCount);
   std::vector<NodeId> nodes;
   for (const auto& [id, node] : view.metadata->nodes) {
     if (id != options_.node_id && node->state != control::NodeState::kDecommissioned)

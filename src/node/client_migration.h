@@ -23,6 +23,7 @@ class ClientMigration {
   std::unique_ptr<io::Timer> timer_ = shards_.loop.create_timer([this] { handle_tick(); });
   MonotonicTime boot_time_ = shards_.loop.get_monotonic_time();
   std::uint64_t tick_count_ = 0;
+  MonotonicTime next_notice_time_ = MonotonicTime::min();
   // As the servers have them.
   std::set<NodeId> avoided_nodes_;
   std::set<NodeId> silent_nodes_;

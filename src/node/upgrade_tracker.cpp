@@ -9,16 +9,16 @@ constexpr Duration kReturnTimeout = 30s;
 
 void UpgradeTracker::record_permits(const control::ClusterMetadata& metadata, MonotonicTime now) {
   std::erase_if(periods_, [&](const auto& entry) { return entry.second.end_time < now; });
-  for (const auto& [id, node] : metadata.nodes) {
-    if (!node->can_lead()) {
-      periods_.erase(id);
-    } else if (node->permit && !node->permit->target_build_id.empty()) {
-      periods_[id] = {};
-    } else if (const auto period = periods_.find(id);
-               period != periods_.end() && period->second.release_time > now) {
-      period->second = {now, now + kReturnTimeout};
-    }
+  for (auto& [id, period] : periods_) {
+    if (period.release_time > now) period = {now, now + kReturnTimeout};
   }
+  for (const NodeId id : metadata.node_summary.permit_holders) {
+    if (!metadata.find_node(id)->permit->target_build_id.empty()) periods_[id] = {};
+  }
+  std::erase_if(periods_, [&](const auto& entry) {
+    const control::NodeInfo* node = metadata.find_node(entry.first);
+    return node == nullptr || !node->can_lead();
+  });
 }
 
 void UpgradeTracker::record_leadership_loss(NodeId node, MonotonicTime now) {

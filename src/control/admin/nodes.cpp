@@ -1,6 +1,7 @@
 #include "base/byte_size.h"
 #include "base/log.h"
 #include "control/admin/handlers.h"
+#include "control/policy/deferred_plan.h"
 #include "control/policy/health.h"
 #include "control/policy/layout.h"
 #include "control/policy/permits.h"
@@ -32,7 +33,7 @@ Result<> check_decommission(const ClusterView& view, const std::vector<NodeId>& 
         topic->config.deletion ? " or purge that topic" : "");
   }
   for (const NodeId node : nodes) {
-    for (const GroupId group : view.list_groups(node)) {
+    for (const GroupId group : view.list_distinct_groups(node)) {
       if (is_immovable(view, group) && !can_abandon_replica(view, group, node, is_forced)) {
         return make_error(
             ErrorCode::kFailedPrecondition,
@@ -87,10 +88,15 @@ Result<> start_decommission(ClusterView& view, std::vector<NodeId> nodes, bool i
   });
   if (nodes.empty()) return {};
   TRY(check_decommission(view, nodes, is_forced));
-  if (!is_forced) TRY(check_decommission_space(view, nodes));
+  if (!is_forced) {
+    TRY(get_deferred_plan(
+        view, [nodes](const ClusterView& copy) { return check_decommission_space(copy, nodes); }));
+  }
   for (const NodeId node : nodes)
     view.change_node(node, [](NodeInfo& info) { info.state = NodeState::kDecommissioning; });
-  repair_assignments(view, is_forced ? nodes : std::vector<NodeId>());
+  // Otherwise the next round of the PlacementPlanner starts the moves.
+  if (is_forced || !view.defers_planning)
+    repair_assignments(view, is_forced ? nodes : std::vector<NodeId>());
   return {};
 }
 
@@ -100,9 +106,9 @@ std::string advance_decommission(ClusterView& view, NodeId node, bool is_forced,
   finish_decommissions(view, is_forced ? node : NodeId{});
   std::size_t remaining_count = 0;
   std::string problem;
-  for (const GroupId group : view.list_groups(node)) {
+  for (const auto& [group, group_count] : view.list_group_classes(node)) {
     if (can_abandon_replica(view, group, node, is_forced)) continue;
-    ++remaining_count;
+    remaining_count += group_count;
     if (view.find_serving_report(group) == nullptr) {
       problem = fmt::format("; {} cannot move: {}", view.format_group(group),
                             get_group_health(view, group).reason);
@@ -165,10 +171,13 @@ std::string advance_drain(ClusterView& view, NodeId node) {
   const NodeObservation& observation = view.get_observation(node);
   if (observation.liveness == Liveness::kUnknown)
     return fmt::format("node {} has not reported", node);
-  const auto primary_count = std::ranges::count_if(observation.led_groups, [&](GroupId group) {
+  std::size_t primary_count = 0;
+  for (const auto& [group, group_count] : view.list_group_classes(node)) {
     const Assignment& assignment = *view.get_metadata().find_assignment(group);
-    return !assignment.is_sealed && assignment.membership.members.size() > 1;
-  });
+    if (observation.led_groups.contains(group) && !assignment.is_sealed &&
+        assignment.membership.members.size() > 1)
+      primary_count += group_count;
+  }
   return primary_count == 0 ? ""
                             : fmt::format("node {} still leads {} groups", node, primary_count);
 }
@@ -224,7 +233,7 @@ Result<> check_rack_minority(const ClusterView& view, const std::vector<NodeId>&
   const ClusterMetadata& metadata = view.get_metadata();
   const auto is_in_rack = [&](NodeId node) { return std::ranges::binary_search(nodes, node); };
   for (const NodeId node : nodes) {
-    for (const GroupId group : view.list_groups(node)) {
+    for (const GroupId group : view.list_distinct_groups(node)) {
       const std::vector<NodeId>& targets = metadata.find_assignment(group)->target_nodes;
       const std::size_t count = std::ranges::count_if(targets, is_in_rack);
       if (count <= std::max<std::size_t>(1, targets.size() / 2) || !is_in_service(view, group))

@@ -2,6 +2,8 @@
 #include "control/admin/manual_placement.h"
 #include "control/admin/setting_changes.h"
 #include "control/cluster_settings.h"
+#include "control/partition_limits.h"
+#include "control/policy/deferred_plan.h"
 #include "control/policy/health.h"
 #include "control/policy/layout.h"
 #include "control/policy/mirror_targets.h"
@@ -15,7 +17,16 @@
 namespace vrlog::control {
 namespace {
 
-constexpr std::size_t kMaxClusterPartitionCount = 50'000;
+PartitionLimits get_partition_limits(const ClusterView& view) {
+  return view.can_use_feature(Feature::kPartitionLimits) ? kPartitionLimits
+                                                         : kLegacyPartitionLimits;
+}
+
+// Completes a refusal of count, which exceeds a limit that a finalize raises to final_limit.
+std::string describe_final_limit(std::size_t count, std::size_t final_limit) {
+  return count > final_limit ? ""
+                             : fmt::format(", or {} after `vrlog upgrade finalize`", final_limit);
+}
 
 Result<> check_max_batch_size(const ClusterView& view, const TopicDefinition& topic) {
   const std::int64_t size = get_integer_setting(topic.settings, "max.message.bytes");
@@ -62,8 +73,10 @@ Result<> apply_arguments(const ClusterView& view, const Arguments& arguments,
 }
 
 // A deleted topic counts until it is purged, because it can be restored.
-Result<> check_partition_capacity(const ClusterMetadata& metadata, std::size_t added_count,
+Result<> check_partition_capacity(const ClusterView& view, std::size_t added_count,
                                   std::uint32_t partition_count) {
+  const ClusterMetadata& metadata = view.get_metadata();
+  const std::size_t limit = get_partition_limits(view).max_cluster_count;
   std::size_t total_count = added_count;
   std::size_t deleted_count = 0;
   const Topic* oldest_deleted = nullptr;
@@ -75,11 +88,11 @@ Result<> check_partition_capacity(const ClusterMetadata& metadata, std::size_t a
     if (oldest_deleted == nullptr || deletion->version < oldest_deleted->config.deletion->version)
       oldest_deleted = topic.get();
   }
-  if (total_count <= kMaxClusterPartitionCount) return {};
+  if (total_count <= limit) return {};
   return make_error(
       ErrorCode::kInvalidArgument, ErrorCause::kPartitionCount,
-      "partitions={} would bring the cluster to {} partitions; the limit is {}{}", partition_count,
-      total_count, kMaxClusterPartitionCount,
+      "partitions={} would bring the cluster to {} partitions; the limit is {}{}{}", partition_count,
+      total_count, limit, describe_final_limit(total_count, kPartitionLimits.max_cluster_count),
       oldest_deleted == nullptr
           ? ""
           : fmt::format(". Deleted topics have {} of them; `vrlog topic delete {} --purge` removes "
@@ -95,24 +108,31 @@ Result<Json> store_topic(ClusterView& view, const TopicDefinition& topic,
   const Topic* existing = metadata.find_topic(topic.id);
   const std::size_t old_count = existing == nullptr ? 0 : existing->partitions.size();
   const std::size_t min_count = std::max<std::size_t>(old_count, 1);
-  if (partition_count < min_count || partition_count > kMaxTopicPartitionCount) {
+  const std::size_t max_count =
+      std::max<std::size_t>(old_count, get_partition_limits(view).max_topic_count);
+  if (partition_count < min_count || partition_count > max_count) {
     return make_error(ErrorCode::kInvalidArgument, ErrorCause::kPartitionCount,
-                      "partitions={} is outside [{}, {}]", partition_count, min_count,
-                      kMaxTopicPartitionCount);
+                      "partitions={} is outside [{}, {}]{}", partition_count, min_count, max_count,
+                      partition_count < min_count
+                          ? ""
+                          : describe_final_limit(partition_count, kPartitionLimits.max_topic_count));
   }
   MetadataDelta delta{.next_topic_id = std::max(metadata.next_topic_id, topic.id + 1),
                       .topics = {topic}};
   if (partition_count > old_count || node_lists != nullptr) {
     if (!topic.is_internal())
-      TRY(check_partition_capacity(metadata, partition_count - old_count, partition_count));
+      TRY(check_partition_capacity(view, partition_count - old_count, partition_count));
     for (const auto& node : view.list_nodes()) {
       // A new control primary learns within session_timeout which nodes are down.
       if (node_lists == nullptr && view.get_observation(node->id).liveness == Liveness::kUnknown)
         return make_error(ErrorCode::kUnavailable, "node {} has not reported", node->id);
     }
+    const auto make_plan = [topic, partition_count](const ClusterView& copy) {
+      return place_partitions(copy, topic, partition_count);
+    };
     delta.assignments =
         TRY(node_lists == nullptr
-                ? place_partitions(view, topic, partition_count)
+                ? get_deferred_plan(view, make_plan)
                 : parse_assignments(view, topic, old_count, partition_count, *node_lists));
     if (view.can_use_feature(Feature::kFoundingBranch)) {
       for (auto& [group, assignment] : delta.assignments)
@@ -250,7 +270,8 @@ Result<Json> alter_topic(ClusterView& view, const Arguments& arguments) {
   TRY(store_topic(view, topic, partition_count, is_dry_run, arguments.find_json("assignments")));
   if (!is_dry_run && !has_equal_retention(existing->settings, topic.settings))
     view.topic_timers.retention_start_times[topic.id] = view.topic_timers.run_time;
-  if (topic.replica_count != existing->replica_count) repair_assignments(view);
+  if (topic.replica_count != existing->replica_count && !view.defers_planning)
+    repair_assignments(view);
   return make_topic_json(view, topic, partition_count);
 }
 

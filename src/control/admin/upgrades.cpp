@@ -13,9 +13,8 @@ constexpr std::size_t kMaxBlockedBuildCount = 16;
 constexpr std::size_t kMaxTextSize = 300;
 
 FormatVersion get_newest_version(const ClusterView& view) {
-  FormatVersion version = format::kFormat1;
-  for (const auto& node : view.list_nodes()) version = std::max(version, node->format_versions.max);
-  return version;
+  const auto& versions = view.get_metadata().node_summary.max_format_versions;
+  return versions.empty() ? format::kFormat1 : versions.rbegin()->first;
 }
 
 Result<std::set<TopicId>> get_selected_topics(const ClusterView& view, const Arguments& arguments) {

@@ -253,7 +253,8 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
   }
 
   void handle_message(Sender sender, const Heartbeat& heartbeat) {
-    if (!is_primary() || !primary_->handle_heartbeat(sender, heartbeat))
+    if (!primary_ || !primary_->can_keep_sessions() ||
+        !primary_->handle_heartbeat(sender, heartbeat))
       redirect_session(sender, heartbeat.session_id);
   }
 

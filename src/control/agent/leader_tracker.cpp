@@ -14,6 +14,9 @@ constexpr Duration kLookupIntervalPerNode = 5ms;
 // would connect every node to every other, and that overload would prolong the outage.
 constexpr Duration kContactInterval = 200ms;
 constexpr int kMaxContactBurstCount = 64;
+// All nodes of a large cluster together open at most 500 connections a second.
+constexpr Duration kContactIntervalPerNode = 2ms;
+constexpr int kMaxLargeContactBurstCount = 8;
 
 }  // namespace
 
@@ -46,15 +49,25 @@ void LeaderTracker::query_replicas(GroupId group) {
   for (const NodeId node : assignment->target_nodes) query_node(node);
 }
 
+bool LeaderTracker::try_charge_contact(NodeId node) {
+  const std::size_t node_count = cache_.get_latest().nodes.size();
+  const bool is_large = node_count >= kMinLargeClusterSize;
+  // The node's own groups come first. Their members are few, and answer in any case.
+  if (is_large && context_.network.is_connected(node, net::Lane::kReplication)) return true;
+  const MonotonicTime now = context_.get_time();
+  if (now < next_contact_time_) return false;
+  charge_event(next_contact_time_, now,
+               std::max(kContactInterval,
+                        kContactIntervalPerNode * static_cast<std::int64_t>(node_count)),
+               is_large ? kMaxLargeContactBurstCount : kMaxContactBurstCount);
+  return true;
+}
+
 void LeaderTracker::query_node(NodeId node) {
   Lookup& lookup = lookups_[node];
   if (lookup.is_pending || context_.get_time() < lookup.next_time) return;
-  if (!lookup.was_contacted) {
-    const MonotonicTime now = context_.get_time();
-    if (now < next_contact_time_) return;
-    charge_event(next_contact_time_, now, kContactInterval, kMaxContactBurstCount);
-    lookup.was_contacted = true;
-  }
+  if (!lookup.was_contacted && !try_charge_contact(node)) return;
+  lookup.was_contacted = true;
   hit_probe<"control.leader_lookup">();
   ++context_.statistics.leader_lookup_count;
   lookup.is_pending = true;

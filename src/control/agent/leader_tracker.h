@@ -30,6 +30,7 @@ class LeaderTracker {
   };
 
   void query_replicas(GroupId group);
+  bool try_charge_contact(NodeId node);
   void query_node(NodeId node);
   void handle_answer(NodeId node, const Result<ReportSet>& reports);
   void publish_changes();

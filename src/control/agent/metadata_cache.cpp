@@ -39,7 +39,6 @@ ClusterId MetadataCache::get_cluster_id() const {
 }
 
 Result<> MetadataCache::apply_deltas(const std::vector<MetadataDelta>& deltas) {
-  ClusterMetadata::TopicCopies copies;
   for (const MetadataDelta& delta : deltas) {
     if (delta.version <= latest_.version) continue;
     if (delta.cluster_id && get_cluster_id() != ClusterId{} &&
@@ -51,7 +50,7 @@ Result<> MetadataCache::apply_deltas(const std::vector<MetadataDelta>& deltas) {
     const bool is_urgent = must_write_at_once(delta);
     is_write_required_ = is_write_required_ || is_urgent || changes_local_assignment(delta);
     is_write_urgent_ |= is_urgent || (is_write_required_ && !delta.nodes.empty());
-    TRY(latest_.apply_delta(delta, copies));
+    TRY(latest_.apply_delta(delta));
     writer_->record_delta(delta);
     if (!delta.topics.empty() || !delta.users.empty()) topics_version_ = delta.version;
     ++(delta.cluster_id ? context_.statistics.snapshot_count : context_.statistics.delta_count);

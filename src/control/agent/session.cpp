@@ -1,11 +1,14 @@
 #include "control/agent/session.h"
 
 #include "base/log.h"
+#include "base/probe.h"
 
 namespace vrlog::control {
 namespace {
 
 constexpr Duration kMinHeartbeatInterval = 10ms;
+// The primary merges one message in one iteration of its event loop, in about 2 us for each report.
+constexpr std::size_t kMaxReportCount = 256;
 constexpr Duration kRetryDelayStep = 20ms;
 constexpr Duration kMaxRetryDelay = 400ms;
 // A node asks its seeds only after the control nodes that it knows have failed this often.
@@ -21,9 +24,12 @@ Session::Session(AgentContext& context, MetadataCache& cache, Discovery& discove
       discovery_(discovery),
       leaders_(leaders),
       last_update_time_(context.get_time()),
-      timer_(context.loop.create_timer([this] { handle_timer(); })),
+      attempt_timer_(context.loop.create_timer(
+          [this] { target_ == NodeId{} ? start_attempt() : abandon_target(); })),
+      heartbeat_timer_(context.loop.create_timer([this] { handle_heartbeat_timer(); })),
       standby_timer_(context.loop.create_timer([this] { prepare_standby_connections(); })) {
-  timer_->start_timer({});
+  attempt_timer_->start_timer({});
+  heartbeat_timer_->start_timer(context.options.control.heartbeat_interval);
   prepare_standby_connections();
 }
 
@@ -43,7 +49,7 @@ void Session::report_group(GroupReport report) {
   const auto [entry, is_new] = groups_.try_emplace(report.group);
   GroupReport& previous = entry->second;
   if (!is_new && previous == report) return;
-  changed_groups_.insert(report.group);
+  record_group_change(report.group);
   // A change of size alone waits for the next regular heartbeat.
   previous.stored_size = report.stored_size;
   if (!is_new && previous == report) return;
@@ -54,15 +60,19 @@ void Session::report_group(GroupReport report) {
 
 void Session::withdraw_group(GroupId group) {
   if (groups_.erase(group) == 0) return;
-  changed_groups_.insert(group);
+  record_group_change(group);
   schedule_heartbeat();
+}
+
+void Session::record_group_change(GroupId group) {
+  for (auto& [node, registration] : registrations_) registration.changed_groups.insert(group);
 }
 
 void Session::report_replica_problem(GroupId group, std::string reason, ReplicaProblem code) {
   const auto found = problems_.find(group);
   const bool had_problem = found != problems_.end();
   if (had_problem ? found->second == reason : reason.empty()) return;
-  changed_problems_[group] = reason;
+  for (auto& [node, registration] : registrations_) registration.changed_problems.insert(group);
   problem_codes_.erase(group);
   if (code != ReplicaProblem::kOther) problem_codes_[group] = code;
   if (!had_problem || reason.empty()) schedule_heartbeat();
@@ -76,52 +86,83 @@ void Session::report_replica_problem(GroupId group, std::string reason, ReplicaP
 void Session::connect_to(NodeId primary) {
   discovery_.learn_contacts({.primary = primary});
   failure_count_ = 0;
-  end_session();
+  registrations_.clear();
+  abandon_target();
 }
 
 void Session::handle_start(NodeId sender, const SessionStart& start) {
-  if (sender != target_ || start.session_id != session_id_ || context_.is_stopped) return;
+  const auto registration = registrations_.find(sender);
+  if (registration == registrations_.end() ||
+      start.session_id != registration->second.session_id || context_.is_stopped)
+    return;
   log_info("event=control_session_started primary={}", sender);
   ++context_.statistics.session_count;
-  is_established_ = true;
-  retry_reason_.clear();
-  schedule_heartbeat();
-  handle_update(sender, start.update);
+  registration->second.is_accepted = true;
+  registration->second.is_started = true;
+  establish_session(sender);
+  apply_update(registration->second, start.update);
   if (is_established_) failure_count_ = 0;
 }
 
 void Session::handle_update(NodeId sender, const Update& update) {
-  if (sender != target_) return;
-  if (!is_established_) {
-    // The target is the primary, and may need some time for the registration.
-    timer_->start_timer(context_.options.control.session_timeout);
+  const auto found = registrations_.find(sender);
+  if (found == registrations_.end()) return;
+  Registration& registration = found->second;
+  if (!registration.is_started) {
+    // The sender is the primary, and may need some time for the registration.
+    registration.is_accepted = true;
+    for (const LeaderInfo& leader : update.leaders) leaders_.merge_leader(leader);
+    target_ = sender;
+    attempt_timer_->start_timer(context_.options.control.session_timeout);
     return;
   }
+  if (!is_established_) {
+    hit_probe<"control.session_resumed">();
+    log_info("event=control_session_resumed primary={}", sender);
+    establish_session(sender);
+    failure_count_ = 0;
+  }
+  apply_update(registration, update);
+}
+
+void Session::establish_session(NodeId primary) {
+  std::erase_if(registrations_, [primary](const auto& entry) { return entry.first != primary; });
+  target_ = primary;
+  is_established_ = true;
+  attempt_timer_->cancel_timer();
+  retry_reason_.clear();
+  schedule_heartbeat();
+}
+
+void Session::apply_update(Registration& registration, const Update& update) {
   const ControlOptions& options = context_.options.control;
   const MonotonicTime now = context_.get_time();
   // The updates that were queued during a pause of this process can be arbitrarily old.
   if (now - std::exchange(last_update_time_, now) >= options.session_timeout)
     backlog_end_time_ = now + (options.heartbeat_interval / 2);
   if (const Result<> result = cache_.apply_deltas(update.deltas); !result) {
-    log_warning("event=metadata_update_refused primary={} reason={:?}", sender,
+    log_warning("event=metadata_update_refused primary={} reason={:?}", target_,
                 result.error().message);
-    end_session();
-    return;
+    return close_registration(target_);
   }
   if (std::ranges::any_of(update.deltas, &MetadataDelta::can_delete_topics))
     leaders_.remove_deleted_topics();
   for (const LeaderInfo& leader : update.leaders) leaders_.merge_leader(leader);
   if (update.down_nodes) {
-    publish_down_nodes(*update.down_nodes);
+    registration.down_nodes = *update.down_nodes;
     slow_nodes_ = update.slow_nodes;
   }
+  publish_down_nodes(registration.down_nodes);
   if (now < backlog_end_time_) return;
   confirmation_end_time_ = now + options.session_timeout;
   cache_.confirm_latest();
 }
 
 void Session::handle_end(NodeId sender, const SessionEnd& end) {
-  if (sender != target_ || end.session_id != session_id_ || context_.is_stopped) return;
+  const auto registration = registrations_.find(sender);
+  if (registration == registrations_.end() || end.session_id != registration->second.session_id ||
+      context_.is_stopped)
+    return;
   if (end.cause == SessionEndCause::kRetry) {
     if (!end.reason.empty() && std::exchange(retry_reason_, end.reason) != end.reason) {
       log_error("event=registration_deferred primary={} reason={:?}", sender, end.reason);
@@ -136,22 +177,26 @@ void Session::handle_end(NodeId sender, const SessionEnd& end) {
                                                 : ErrorCode::kUnsupportedVersion,
          fmt::format("the control primary, node {}, refuses this node: {}", sender, end.reason)});
   }
-  end_session();
+  close_registration(sender);
 }
 
-void Session::handle_disconnected(NodeId node) {
-  if (node == target_) end_session();
+void Session::handle_disconnected(NodeId node) { close_registration(node); }
+
+void Session::close_registration(NodeId node) {
+  registrations_.erase(node);
+  if (node == target_) abandon_target();
 }
 
-void Session::handle_timer() {
+void Session::handle_heartbeat_timer() {
   if (context_.is_stopped) return;
-  if (target_ == NodeId{}) {
-    send_register();
-  } else if (is_established_ &&
-             context_.get_time() - last_update_time_ < context_.options.control.session_timeout) {
-    send_heartbeat();
-  } else {
-    end_session();
+  const ControlOptions& options = context_.options.control;
+  is_heartbeat_scheduled_ = false;
+  last_heartbeat_time_ = context_.get_time();
+  heartbeat_timer_->start_timer(options.heartbeat_interval);
+  if (is_established_ && last_heartbeat_time_ - last_update_time_ >= options.session_timeout)
+    abandon_target();
+  for (auto& [node, registration] : registrations_) {
+    if (registration.is_accepted) send_heartbeat(node, registration);
   }
 }
 
@@ -167,8 +212,9 @@ void Session::prepare_standby_connections() {
   }
 }
 
-void Session::send_register() {
-  if (!context_.may_register) return timer_->start_timer(1ms);
+void Session::start_attempt() {
+  if (context_.is_stopped) return;
+  if (!context_.may_register) return attempt_timer_->start_timer(1ms);
   cache_.flush_changes();
   target_ = discovery_.choose_control_node();
   // Stale hints during an ordinary failover also add up to that many failures.
@@ -176,66 +222,84 @@ void Session::send_register() {
                               get_outage_duration() >= discovery_.get_connection_period())) {
     discovery_.search_cluster();
   }
-  if (target_ == NodeId{}) {
-    end_session();
-    return;
-  }
-  context_.options.node.max_command_size = context_.host.get_max_command_size();
-  session_id_ =
+  if (target_ == NodeId{}) return abandon_target();
+  attempt_timer_->start_timer(context_.options.control.session_timeout /
+                              (failure_count_ < kFailureCountBeforeSearch ? 4 : 1));
+  const auto open = registrations_.find(target_);
+  if (open == registrations_.end()) return send_register();
+  // A node that has not received or has forgotten the Register answers with SessionEnd.
+  send_heartbeat(target_, open->second);
+}
+
+void Session::send_register() {
+  Registration& registration = registrations_[target_];
+  registration.session_id =
       Register::make_session_id(cache_.get_latest().lineage->branch,
                                 static_cast<std::uint32_t>(context_.loop.generate_random()));
-  changed_groups_.clear();
-  changed_problems_.clear();
-  timer_->start_timer(context_.options.control.session_timeout /
-                      (failure_count_ < kFailureCountBeforeSearch ? 4 : 1));
+  for (const auto& [group, report] : groups_)
+    registration.changed_groups.insert(registration.changed_groups.end(), group);
+  for (const auto& [group, reason] : problems_)
+    registration.changed_problems.insert(registration.changed_problems.end(), group);
+  context_.options.node.max_command_size = context_.host.get_max_command_size();
   context_.transport.send_request(
-      target_, Register{.session_id = session_id_,
+      target_, Register{.session_id = registration.session_id,
                         .node = context_.options.node,
                         .boot_wal_positions = context_.options.boot_wal_positions,
                         .metadata_version = cache_.get_latest().version,
                         .leader_digests = leaders_.get_table().get_digests(),
-                        .reports = make_full_report()});
+                        .reports = take_changes(registration)});
 }
 
-void Session::send_heartbeat() {
-  is_heartbeat_scheduled_ = false;
-  last_heartbeat_time_ = context_.get_time();
-  timer_->start_timer(context_.options.control.heartbeat_interval);
-  ReportSet changes{.node = context_.host.get_node_report(),
-                    .replica_problems = std::exchange(changed_problems_, {})};
-  for (const auto& [group, reason] : changes.replica_problems) {
+void Session::send_heartbeat(NodeId node, Registration& registration) {
+  context_.transport.send_request(node,
+                                  Heartbeat{registration.session_id, take_changes(registration)});
+  if (!registration.changed_groups.empty()) schedule_heartbeat();
+}
+
+// A group without a report blocks permits, but a replica without a problem counts as in sync. Only
+// the reports of groups may therefore wait for a later message.
+ReportSet Session::take_changes(Registration& registration) {
+  ReportSet changes{.node = context_.host.get_node_report()};
+  for (const GroupId group : std::exchange(registration.changed_problems, {})) {
+    const auto problem = problems_.find(group);
+    changes.replica_problems[group] = problem != problems_.end() ? problem->second : "";
     if (const auto code = problem_codes_.find(group); code != problem_codes_.end())
       changes.problem_codes.insert(*code);
   }
-  for (const GroupId group : std::exchange(changed_groups_, {})) {
-    if (const auto report = groups_.find(group); report != groups_.end()) {
+  std::set<GroupId>& groups = registration.changed_groups;
+  auto next = groups.lower_bound(registration.next_group);
+  for (std::size_t count = 0; count < kMaxReportCount && !groups.empty(); ++count) {
+    if (next == groups.end()) next = groups.begin();
+    if (const auto report = groups_.find(*next); report != groups_.end()) {
       changes.groups.push_back(report->second);
     } else {
-      changes.withdrawn_groups.push_back(group);
+      changes.withdrawn_groups.push_back(*next);
     }
+    next = groups.erase(next);
   }
-  context_.transport.send_request(target_, Heartbeat{session_id_, std::move(changes)});
+  registration.next_group = next == groups.end() ? GroupId{} : *next;
+  return changes;
 }
 
 void Session::schedule_heartbeat() {
   if (!is_established_ || std::exchange(is_heartbeat_scheduled_, true)) return;
-  timer_->start_timer(
+  heartbeat_timer_->start_timer(
       std::max(Duration{}, last_heartbeat_time_ + kMinHeartbeatInterval - context_.get_time()));
 }
 
-void Session::end_session() {
+void Session::abandon_target() {
   if (std::exchange(is_established_, false))
     log_info("event=control_session_ended primary={}", target_);
   target_ = {};
-  is_heartbeat_scheduled_ = false;
   publish_down_nodes({});
   // Hints can be stale and form a cycle, so only the first few are followed at once.
   ++failure_count_;
   const bool is_immediate =
       discovery_.has_primary_hint() && failure_count_ < kFailureCountBeforeSearch;
-  timer_->start_timer(is_immediate ? Duration{}
-                                   : context_.add_jitter(std::min(
-                                         kMaxRetryDelay, kRetryDelayStep * failure_count_)));
+  attempt_timer_->start_timer(
+      is_immediate
+          ? Duration{}
+          : context_.add_jitter(std::min(kMaxRetryDelay, kRetryDelayStep * failure_count_)));
 }
 
 void Session::publish_down_nodes(const std::set<NodeId>& down_nodes) {

@@ -7,6 +7,9 @@ namespace vrlog::control {
 
 // A node's side of its session with the control primary. It registers, sends what changed in the
 // node's reports, applies Updates, and looks for the next primary when the session ends.
+//
+// A control node that is silent may only be overloaded, and a further Register would add to its
+// backlog. A registration therefore stays open during the search, and its next answer resumes it.
 class Session {
  public:
   Session(AgentContext& context, MetadataCache& cache, Discovery& discovery,
@@ -35,12 +38,33 @@ class Session {
   void handle_disconnected(NodeId node);
 
  private:
-  void handle_timer();
+  // A Register that its receiver has not ended.
+  struct Registration {
+    std::uint64_t session_id = 0;
+    // The receiver is the primary, and expects heartbeats.
+    bool is_accepted = false;
+    bool is_started = false;
+    std::set<NodeId> down_nodes;
+    // What the receiver has yet to be told.
+    std::set<GroupId> changed_groups;
+    std::set<GroupId> changed_problems;
+    // The first group to consider for the next message.
+    GroupId next_group;
+  };
+
+  void handle_heartbeat_timer();
   void prepare_standby_connections();
+  void start_attempt();
   void send_register();
-  void send_heartbeat();
+  void send_heartbeat(NodeId node, Registration& registration);
+  ReportSet take_changes(Registration& registration);
+  void record_group_change(GroupId group);
   void schedule_heartbeat();
-  void end_session();
+  void establish_session(NodeId primary);
+  void apply_update(Registration& registration, const Update& update);
+  void close_registration(NodeId node);
+  // Leaves the registration with target_ open, and schedules the next attempt.
+  void abandon_target();
   void publish_down_nodes(const std::set<NodeId>& down_nodes);
 
   AgentContext& context_;
@@ -50,7 +74,8 @@ class Session {
 
   // NodeId{} between two attempts.
   NodeId target_;
-  std::uint64_t session_id_ = 0;
+  // Only that with target_ remains while is_established_.
+  std::map<NodeId, Registration> registrations_;
   bool is_established_ = false;
   bool is_heartbeat_scheduled_ = false;
   std::uint32_t failure_count_ = 0;
@@ -61,14 +86,13 @@ class Session {
   MonotonicTime last_heartbeat_time_;
   std::set<NodeId> down_nodes_;
   std::set<NodeId> slow_nodes_;
-  std::unique_ptr<io::Timer> timer_;
+  std::unique_ptr<io::Timer> attempt_timer_;
+  std::unique_ptr<io::Timer> heartbeat_timer_;
   std::unique_ptr<io::Timer> standby_timer_;
 
   std::map<GroupId, GroupReport> groups_;
   std::map<GroupId, std::string> problems_;
   std::map<GroupId, ReplicaProblem> problem_codes_;
-  std::set<GroupId> changed_groups_;
-  std::map<GroupId, std::string> changed_problems_;
 };
 
 }  // namespace vrlog::control

@@ -27,26 +27,55 @@ void ClusterView::append_delta(MetadataDelta delta) {
   delta.version = metadata_.version + 1;
   // The later parts of a revert have records that were copied before its first part.
   if (!delta.cluster_id) clear_newer_fields(delta, metadata_.get_format_version());
+  if (delta.cluster_id) {
+    groups_by_node_.clear();
+    classes_ = {};
+  }
   for (const auto& [group, assignment] : delta.assignments) {
-    if (metadata_.find_assignment(group) == nullptr) primary_loss_times_[group] = now;
+    const Assignment* previous = metadata_.find_assignment(group);
+    if (previous == nullptr) primary_loss_times_[group] = now;
+    update_node_groups(group, previous, assignment);
+  }
+  std::vector<std::shared_ptr<const Topic>> deleted_topics;
+  for (const TopicId id : delta.deleted_topics) {
+    if (metadata_.topics.contains(id)) deleted_topics.push_back(metadata_.topics.at(id));
   }
   const Result<> result = metadata_.apply_delta(delta);
   CHECK(result, "{}", result.error().message);
-  if (!delta.assignments.empty() || !delta.deleted_topics.empty()) groups_by_node_.clear();
-  if (!delta.deleted_topics.empty()) {
-    absl::erase_if(primary_loss_times_, [this](const auto& entry) {
-      return !metadata_.topics.contains(entry.first.topic);
-    });
-    absl::erase_if(groups_, [this](const auto& entry) {
-      if (metadata_.topics.contains(entry.first.topic)) return false;
-      nodes_[entry.second->leader].led_groups.erase(entry.first);
-      mismatched_groups_.erase(entry.first);
-      return true;
-    });
-  }
+  for (const TopicDefinition& topic : delta.topics) invalidate_classes(topic.id);
+  for (const auto& [group, assignment] : delta.assignments) classify_group(group);
+  for (const auto& topic : deleted_topics) remove_groups(*topic);
+  if (!deleted_topics.empty()) groups_by_node_.clear();
   // A primary of 1.4.0 would send the first part as it is, at the lower format version.
   clear_newer_fields(delta, metadata_.get_format_version());
   changes_.push_back(std::move(delta));
+}
+
+void ClusterView::remove_groups(const Topic& topic) {
+  for (GroupId group{topic.id, 0}; group.partition < topic.partitions.size(); ++group.partition) {
+    primary_loss_times_.erase(group);
+    mismatched_groups_.erase(group);
+    classes_.remove_group(group);
+    if (const auto report = groups_.extract(group))
+      nodes_[report.mapped()->leader].led_groups.erase(group);
+  }
+}
+
+void ClusterView::update_node_groups(GroupId group, const Assignment* previous,
+                                     const Assignment& assignment) {
+  if (groups_by_node_.empty()) return;
+  const auto update_node = [&](NodeId node) {
+    std::vector<GroupId>& groups = groups_by_node_[node];
+    const auto position = std::ranges::lower_bound(groups, group);
+    const bool is_listed = position != groups.end() && *position == group;
+    if (is_listed && !assignment.includes_node(node)) groups.erase(position);
+    if (!is_listed && assignment.includes_node(node)) groups.insert(position, group);
+  };
+  for (const Assignment* source : {previous, &assignment}) {
+    if (source == nullptr) continue;
+    std::ranges::for_each(source->target_nodes, update_node);
+    std::ranges::for_each(source->membership.members, update_node, &format::Member::node);
+  }
 }
 
 void ClusterView::change_node(NodeId node, Function<void(NodeInfo&)> change) {
@@ -74,12 +103,14 @@ void ClusterView::change_targets(const std::vector<Move>& moves) {
   change_metadata(std::move(delta));
 }
 
-void ClusterView::set_liveness(NodeId node, Liveness liveness) {
+void ClusterView::set_liveness(NodeId node, Liveness liveness, Duration grace_period) {
   NodeObservation& observation = nodes_[node];
   for (const GroupId group : observation.led_groups) primary_loss_times_[group] = now;
-  observation = {.liveness = liveness,
+  observation = {.id = ++last_observation_id_,
+                 .liveness = liveness,
                  .liveness_change_time = now,
-                 .was_ever_up = observation.was_ever_up || liveness == Liveness::kUp};
+                 .was_ever_up = observation.was_ever_up || liveness == Liveness::kUp,
+                 .grace_end_time = now + grace_period};
   if (liveness == Liveness::kDown) {
     down_nodes_.insert(node);
   } else {
@@ -92,6 +123,7 @@ void ClusterView::merge_reports(NodeId node, const ReportSet& reports) {
   observation.report = reports.node;
   for (const GroupId group : reports.withdrawn_groups) {
     if (observation.led_groups.erase(group) > 0) primary_loss_times_[group] = now;
+    classify_group(group);
   }
   for (const GroupReport& report : reports.groups) merge_group_report(node, report);
   for (const auto& [group, reason] : reports.replica_problems) {
@@ -106,6 +138,7 @@ void ClusterView::merge_reports(NodeId node, const ReportSet& reports) {
     observation.problem_codes[group] = code;
     if (code == ReplicaProblem::kForked) forked_nodes_.insert(node);
   }
+  for (const auto& [group, reason] : reports.replica_problems) classify_group(group);
 }
 
 ReplicaProblem ClusterView::get_problem_code(NodeId node, GroupId group) const {
@@ -138,12 +171,14 @@ void ClusterView::merge_group_report(NodeId node, const GroupReport& report) {
   } else if (report.digest_state == DigestState::kMatched) {
     mismatched_groups_.erase(report.group);
   }
+  classify_group(report.group);
 }
 
 void ClusterView::clear_observations() {
   nodes_.clear();
   primary_loss_times_.clear();
   down_nodes_.clear();
+  classes_ = {};
 }
 
 const NodeObservation& ClusterView::get_observation(NodeId node) const {
@@ -175,11 +210,12 @@ std::uint64_t ClusterView::get_stored_size(GroupId group) const {
 
 ClusterView ClusterView::copy_without_groups() {
   auto omitted = std::tuple(std::exchange(changes_, {}), std::exchange(nodes_, {}),
-                            std::exchange(groups_, {}), std::exchange(groups_by_node_, {}));
+                            std::exchange(groups_, {}), std::exchange(groups_by_node_, {}),
+                            std::exchange(primary_loss_times_, {}));
   ClusterView copy = *this;
-  std::tie(changes_, nodes_, groups_, groups_by_node_) = std::move(omitted);
+  std::tie(changes_, nodes_, groups_, groups_by_node_, primary_loss_times_) = std::move(omitted);
   for (auto& [node, observation] : nodes_) {
-    std::set<GroupId> led_groups = std::exchange(observation.led_groups, {});
+    auto led_groups = std::exchange(observation.led_groups, {});
     copy.nodes_.emplace_hint(copy.nodes_.end(), node, observation);
     observation.led_groups = std::move(led_groups);
   }
@@ -187,6 +223,8 @@ ClusterView ClusterView::copy_without_groups() {
 }
 
 void ClusterView::copy_group_report(const ClusterView& source, GroupId group) {
+  if (const std::optional<MonotonicTime> time = source.find_primary_loss_time(group))
+    primary_loss_times_[group] = *time;
   const auto found = source.groups_.find(group);
   if (found == source.groups_.end()) return;
   groups_.insert(*found);

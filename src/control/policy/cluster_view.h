@@ -2,12 +2,15 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <any>
 #include <deque>
+#include <functional>
 
 #include "base/rate_meter.h"
 #include "control/leader_table.h"
 #include "control/metadata.h"
 #include "control/options.h"
+#include "control/policy/group_classes.h"
 #include "control/policy/roll/progress.h"
 #include "control/policy/topic_timers.h"
 #include "control/reports.h"
@@ -15,16 +18,17 @@
 
 namespace vrlog::control {
 
-// From this many nodes on, the control group has its nodes to itself and limits its message rate.
-inline constexpr std::size_t kMinLargeClusterSize = 128;
-
 // kUnknown: the observer has not had the time to hear from the node.
 enum class Liveness : std::uint8_t { kUnknown, kUp, kDown };
 
 struct NodeObservation {
+  // Changes whenever the reports are discarded.
+  std::uint64_t id = 0;
   Liveness liveness = Liveness::kUnknown;
   MonotonicTime liveness_change_time;
   bool was_ever_up = false;
+  // The node is down, but may only be overloaded. Until then it pauses no roll.
+  MonotonicTime grace_end_time = MonotonicTime::min();
   NodeReport report;
   // The node refuses clients and fences peers as the deleted topics of this version require.
   MetadataVersion confirmed_version;
@@ -32,7 +36,7 @@ struct NodeObservation {
   // See ReportSet.
   std::map<GroupId, ReplicaProblem> problem_codes;
   // The groups that the node serves as primary now.
-  std::set<GroupId> led_groups;
+  absl::btree_set<GroupId> led_groups;
 };
 
 // The report of the highest leader epoch. Its sender may have stopped leading.
@@ -82,12 +86,13 @@ class ClusterView {
     return version <= std::min(metadata_.get_format_version(), entry_format_version);
   }
   bool can_use_feature(Feature feature) const { return can_use_format(get_first_version(feature)); }
+  bool is_large() const { return metadata_.nodes.size() >= kMinLargeClusterSize; }
   bool has_changes() const { return !changes_.empty(); }
   // Returns the oldest changes: at least one delta, and then up to max_size encoded bytes.
   std::vector<MetadataDelta> take_changes(std::size_t max_size);
 
   // Discards the node's earlier reports, except those of groups, which become stale.
-  void set_liveness(NodeId node, Liveness liveness);
+  void set_liveness(NodeId node, Liveness liveness, Duration grace_period = {});
   void merge_reports(NodeId node, const ReportSet& reports);
   void confirm_version(NodeId node, MetadataVersion version) {
     nodes_[node].confirmed_version = std::max(nodes_[node].confirmed_version, version);
@@ -124,6 +129,16 @@ class ClusterView {
   std::vector<std::shared_ptr<const NodeInfo>> list_nodes() const;
   // Returns the groups that have node as a member or target, until the next change of assignments.
   const std::vector<GroupId>& list_groups(NodeId node) const;
+  // The groups of a class agree in all that health, permits and format changes depend on: the sets
+  // of members, targets and in-sync nodes, the primary, the replica problems' codes, the digest and
+  // format states, and whether they are internal, sealed or purged. They differ in size.
+  std::vector<GroupClass> list_group_classes() const;
+  // Returns the classes of list_groups(node), in time that does not grow with their sizes.
+  std::vector<GroupClass> list_group_classes(NodeId node) const;
+  // Returns the first group of each of those.
+  std::vector<GroupId> list_distinct_groups(NodeId node) const;
+  // Does up to max_count groups' share of the work of those calls. Returns whether more remains.
+  bool classify_pending_groups(std::size_t max_count) const;
   // Returns "<topic name>/<partition>".
   std::string format_group(GroupId group) const;
 
@@ -136,6 +151,8 @@ class ClusterView {
   std::map<NodeId, PermitRequest> permit_requests;
   // In a large cluster, no upgrade gets a permit before this time.
   MonotonicTime next_permit_time = MonotonicTime::min();
+  // The same while sessions of a large cluster are overdue or have just timed out.
+  MonotonicTime overload_end_time = MonotonicTime::min();
   // Set while nodes are being upgraded. Only a later failure pauses the roll.
   std::optional<MonotonicTime> roll_start_time;
   RollProgress roll_progress;
@@ -155,6 +172,10 @@ class ClusterView {
   std::shared_ptr<const std::vector<Move>> pending_moves;
   // If true, `rebalance.start` leaves the plan to the next step, which runs off the event loop.
   bool defers_planning = false;
+  // See get_deferred_plan.
+  std::function<std::any(const ClusterView&)> requested_plan;
+  std::any finished_plan;
+  bool must_plan_inline = false;
   // Counts the calls of `rebalance.start`. Each outdates the step that is being planned.
   std::uint64_t rebalance_command_count = 0;
   // As of the last repair plan.
@@ -163,6 +184,11 @@ class ClusterView {
  private:
   void append_delta(MetadataDelta delta);
   void merge_group_report(NodeId node, const GroupReport& report);
+  void remove_groups(const Topic& topic);
+  void update_node_groups(GroupId group, const Assignment* previous, const Assignment& assignment);
+  // Defined in group_signature.cpp.
+  void classify_group(GroupId group) const;
+  void invalidate_classes(TopicId id) const;
 
   ClusterMetadata metadata_;
   std::deque<MetadataDelta> changes_;
@@ -173,8 +199,10 @@ class ClusterView {
   std::set<NodeId> down_nodes_;
   std::set<GroupId> mismatched_groups_;
   std::set<NodeId> forked_nodes_;
-  // Built on demand; empty after a change of assignments.
+  std::uint64_t last_observation_id_ = 0;
+  // Both are built on demand, and then follow each change.
   mutable std::map<NodeId, std::vector<GroupId>> groups_by_node_;
+  mutable GroupClasses classes_;
 };
 
 }  // namespace vrlog::control

@@ -53,16 +53,23 @@ void clamp_versions(ClusterView& view, const std::set<TopicId>& selection,
 }
 
 // Returns "<group> <problem>" for the first selected group that has no primary or for which
-// describe_problem(report) is not empty.
+// describe_problem(report) is not empty. That must be the same for all groups of a class.
 std::string find_group_problem(const ClusterView& view, const std::set<TopicId>& topics,
                                Function<std::string(const GroupReport&)> describe_problem) {
   std::string result;
-  view.get_metadata().for_each_group([&](GroupId group, const Assignment& assignment) {
+  const auto check_group = [&](GroupId group, const Assignment& assignment) {
     if (!result.empty() || assignment.is_sealed || !is_selected(topics, group.topic)) return;
     const GroupObservation* report = view.find_serving_report(group);
     const std::string problem = report == nullptr ? "has no primary" : describe_problem(*report);
     if (!problem.empty()) result = fmt::format("{} {}", view.format_group(group), problem);
-  });
+  };
+  const ClusterMetadata& metadata = view.get_metadata();
+  if (!topics.empty()) {
+    metadata.for_each_group(check_group);
+    return result;
+  }
+  for (const auto& [group, group_count] : view.list_group_classes())
+    check_group(group, *metadata.find_assignment(group));
   return result;
 }
 

@@ -176,14 +176,18 @@ GroupHealth get_group_health(const ClusterView& view, GroupId group) {
 
 std::size_t count_lagging_replicas(const ClusterView& view, NodeId node,
                                    std::size_t min_member_count) {
-  return std::ranges::count_if(view.list_groups(node), [&](GroupId group) {
+  const auto is_lagging = [&](GroupId group) {
     const Assignment& assignment = *view.get_metadata().find_assignment(group);
     if (!is_in_service(view, group) || assignment.membership.members.size() < min_member_count ||
         assignment.membership.find_member(node) == nullptr)
       return false;
     const GroupObservation* report = view.find_serving_report(group);
     return report == nullptr || !is_in_sync(view, *report, node);
-  });
+  };
+  std::size_t replica_count = 0;
+  for (const auto& [group, group_count] : view.list_group_classes(node))
+    replica_count += is_lagging(group) ? group_count : 0;
+  return replica_count;
 }
 
 }  // namespace vrlog::control

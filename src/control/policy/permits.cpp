@@ -19,7 +19,7 @@ constexpr int kMaxPermitBurstCount = 25;
 // Returns true only if every group of node is known to work without it.
 bool is_voting_nowhere(const ClusterView& view, NodeId node) {
   if (view.is_down(node)) return true;
-  const std::vector<GroupId>& groups = view.list_groups(node);
+  const std::vector<GroupId> groups = view.list_distinct_groups(node);
   return !groups.empty() && std::ranges::all_of(groups, [&](GroupId group) {
     const GroupObservation* report = view.find_serving_report(group);
     return report != nullptr && std::ranges::count(report->in_sync_nodes, node) == 0;
@@ -64,11 +64,11 @@ std::string find_group_blocker(const ClusterView& view, GroupId group, NodeId no
 std::string find_canary_blocker(const ClusterMetadata& metadata, NodeId node,
                                 const std::string& build_id) {
   NodeId canary;
-  for (const auto& [id, info] : metadata.nodes) {
-    if (info->build_id == build_id && !info->permit) return {};
-    if (id != node && info->permit && info->permit->target_build_id == build_id) canary = id;
+  for (const NodeId holder : metadata.node_summary.permit_holders) {
+    if (holder != node && metadata.find_node(holder)->permit->target_build_id == build_id)
+      canary = holder;
   }
-  if (canary == NodeId{}) return {};
+  if (canary == NodeId{} || metadata.node_summary.settled_builds.contains(build_id)) return {};
   return fmt::format("node {} is the first to try build {:?}", canary, build_id);
 }
 
@@ -99,7 +99,7 @@ std::string find_digest_blocker(const ClusterView& view, NodeId node, const std:
     return info != nullptr && info->build_id == build_id;
   };
   if (runs_build(node)) return {};
-  for (const GroupId group : view.list_groups(node)) {
+  for (const GroupId group : view.list_distinct_groups(node)) {
     if (is_comparing_digests(view, group) &&
         std::ranges::any_of(view.find_serving_report(group)->in_sync_nodes, runs_build))
       return fmt::format("{} has not compared state digests", view.format_group(group));
@@ -121,13 +121,15 @@ std::string find_permit_blocker(const ClusterView& view, const NodeInfo& node,
   if (!is_exempt_from_pause && !metadata.roll.pause_reason.empty()) {
     return fmt::format("the roll is paused: {}", metadata.roll.pause_reason);
   }
+  if (!is_exempt_from_pause && view.now < view.overload_end_time)
+    return "some nodes answer the control primary late";
   if (!build_id.empty() && !is_rollback(view, node, build_id, build_version)) {
     if (std::string blocker = find_digest_blocker(view, node.id, build_id); !blocker.empty())
       return blocker;
   }
   if (std::string blocker = find_restart_blocker(view, node.id); !blocker.empty()) return blocker;
   if (build_id.empty()) return {};
-  if (metadata.nodes.size() >= kMinLargeClusterSize && view.now < view.next_permit_time)
+  if (view.is_large() && view.now < view.next_permit_time)
     return fmt::format("at most {} nodes a second start an upgrade", 1s / kPermitInterval);
   return find_canary_blocker(metadata, node.id, build_id);
 }
@@ -139,7 +141,7 @@ bool has_current_reports(const ClusterView& view, NodeId node) {
 }
 
 bool has_pending_digests(const ClusterView& view, NodeId node) {
-  return std::ranges::any_of(view.list_groups(node),
+  return std::ranges::any_of(view.list_distinct_groups(node),
                              [&](GroupId group) { return is_comparing_digests(view, group); });
 }
 
@@ -162,7 +164,7 @@ void update_automatic_pause(ClusterView& view) {
   if (!roll.pause_reason.empty() && roll.failed_nodes.empty()) return;
   for (const NodeId node : view.get_down_nodes()) {
     const NodeObservation& observation = view.get_observation(node);
-    if (view.roll_start_time && observation.was_ever_up &&
+    if (view.roll_start_time && observation.was_ever_up && view.now >= observation.grace_end_time &&
         observation.liveness_change_time > *view.roll_start_time && !has_permit(metadata, node)) {
       roll.failed_nodes.insert(node);
     }
@@ -202,7 +204,7 @@ bool has_permit(const ClusterMetadata& metadata, NodeId node) {
 
 std::string find_restart_blocker(const ClusterView& view, NodeId node) {
   if (is_voting_nowhere(view, node)) return {};
-  for (const GroupId group : view.list_groups(node)) {
+  for (const GroupId group : view.list_distinct_groups(node)) {
     std::string blocker = find_group_blocker(view, group, node);
     if (!blocker.empty()) return blocker;
   }
@@ -293,11 +295,8 @@ void release_drain_permit(ClusterView& view, NodeId node) {
 }
 
 std::vector<NodeId> list_permit_holders(const ClusterMetadata& metadata) {
-  std::vector<NodeId> holders;
-  for (const auto& [id, node] : metadata.nodes) {
-    if (node->permit) holders.push_back(id);
-  }
-  return holders;
+  const std::set<NodeId>& holders = metadata.node_summary.permit_holders;
+  return {holders.begin(), holders.end()};
 }
 
 void advance_roll(ClusterView& view) {

@@ -136,11 +136,11 @@ void record_lost_nodes(ClusterView& view, const std::vector<NodeId>& nodes) {
 }
 
 std::optional<GroupId> find_abandoned_move(const ClusterView& view) {
-  std::optional<GroupId> found;
-  view.get_metadata().for_each_group([&](GroupId group, const Assignment& assignment) {
-    if (assignment.has_abandoned_move && !assignment.is_sealed) found = group;
-  });
-  return found;
+  for (const auto& [group, group_count] : view.list_group_classes()) {
+    const Assignment& assignment = *view.get_metadata().find_assignment(group);
+    if (assignment.has_abandoned_move && !assignment.is_sealed) return group;
+  }
+  return std::nullopt;
 }
 
 bool is_immovable(const ClusterView& view, GroupId group) {
@@ -162,7 +162,7 @@ void finish_decommissions(ClusterView& view, NodeId forced_node) {
       return can_abandon_replica(view, group, node->id, node->id == forced_node);
     };
     if (node->state != NodeState::kDecommissioning ||
-        !std::ranges::all_of(view.list_groups(node->id), can_abandon))
+        !std::ranges::all_of(view.list_distinct_groups(node->id), can_abandon))
       continue;
     // A reconfiguration that no primary has reported yet can name a replica that the node holds.
     const NodeObservation& observation = view.get_observation(node->id);

@@ -11,6 +11,9 @@ constexpr Duration kUrgentIntervalPerSession = 200us;
 constexpr Duration kDeferredIntervalPerSession = 1ms;
 constexpr Duration kTransmissionDelay = 50ms;
 constexpr int kMaxBurstCount = 3;
+// The loss of a rack needs one broadcast for its nodes and a few for their groups' new leaders.
+constexpr Duration kFailureInterval = 5s;
+constexpr int kMaxFailureBurstCount = 6;
 
 // A client waits for a new partition, but neither for the start nor for the end of a move.
 bool is_urgent(const MetadataDelta& delta) {
@@ -37,7 +40,15 @@ void BroadcastSchedule::record_deltas(const std::vector<MetadataDelta>& deltas) 
 }
 
 void BroadcastSchedule::record_liveness_change(NodeId node) {
-  has_urgent_change_ |= !is_upgrading(node);
+  // Clients reach a node that has returned through its peers meanwhile.
+  if (!is_upgrading(node) && (view_.is_down(node) || !view_.is_large())) record_failure();
+}
+
+void BroadcastSchedule::record_failure() {
+  if (has_urgent_change_ || view_.now < next_failure_time_) return;
+  has_urgent_change_ = true;
+  if (view_.is_large())
+    charge_event(next_failure_time_, view_.now, kFailureInterval, kMaxFailureBurstCount);
 }
 
 void BroadcastSchedule::record_leader_change(NodeId previous_leader, const LeaderInfo& leader) {
@@ -45,25 +56,20 @@ void BroadcastSchedule::record_leader_change(NodeId previous_leader, const Leade
   const Assignment* assignment = view_.get_metadata().find_assignment(leader.group);
   const bool has_returned = view_.is_up(previous_leader) && assignment != nullptr &&
                             assignment->target_nodes.front() == leader.leader;
-  has_urgent_change_ |= !has_returned;
-}
-
-bool BroadcastSchedule::should_piggyback(std::size_t session_count) const {
-  return is_deferred() && session_count >= kMinLargeClusterSize;
+  if (!has_returned) record_failure();
 }
 
 Duration BroadcastSchedule::get_max_delivery_delay() const {
-  const auto& nodes = view_.get_metadata().nodes;
-  return kTransmissionDelay + (nodes.size() >= kMinLargeClusterSize
-                                   ? 2 * view_.options.heartbeat_interval
-                                   : kDeferredIntervalPerSession * std::ssize(nodes));
+  return kTransmissionDelay +
+         (view_.is_large() ? 2 * view_.options.heartbeat_interval
+                           : kDeferredIntervalPerSession * std::ssize(view_.get_metadata().nodes));
 }
 
 void BroadcastSchedule::record_broadcast(MonotonicTime now, std::size_t session_count) {
   const auto count = static_cast<std::int64_t>(session_count);
   const Duration interval = kUrgentIntervalPerSession * count;
   // After a quiet period, a node's failure and its groups' new leaders are sent without a pause.
-  if (!should_piggyback(session_count)) charge_event(urgent_time_, now, interval, kMaxBurstCount);
+  if (!should_piggyback()) charge_event(urgent_time_, now, interval, kMaxBurstCount);
   deferred_time_ =
       now + std::min(kDeferredIntervalPerSession * count, view_.options.heartbeat_interval);
   has_urgent_change_ = false;

@@ -21,8 +21,12 @@ constexpr Duration kDecommissionInterval = 500ms;
 constexpr Duration kWitnessInterval = 10s;
 // With more nodes or groups, a read runs on a copy of the view off the event loop.
 constexpr std::size_t kMaxInlineReadNodeCount = 32;
+// In one iteration, at about 1 us each.
+constexpr std::size_t kMaxClassifiedGroupCount = 512;
 // In a large cluster, the requests of kProposalInterval share one round of the control group.
 constexpr Duration kProposalInterval = 20ms;
+// Without a quorum, the sessions of a large cluster end after this many times session_timeout.
+constexpr int kLargeQuorumTimeoutFactor = 5;
 
 // Returns whether result_json tells an operator that a setting or state is now as requested.
 bool confirms_change(const AdminRequest& request, const std::string& result_json) {
@@ -73,6 +77,11 @@ bool Primary::has_quorum() const {
   return loop_.get_monotonic_time() - quorum_time_ < view_.options.session_timeout;
 }
 
+bool Primary::can_keep_sessions() const {
+  return loop_.get_monotonic_time() - quorum_time_ <
+         view_.options.session_timeout * (view_.is_large() ? kLargeQuorumTimeoutFactor : 1);
+}
+
 void Primary::handle_cold_start(const std::map<NodeId, MetadataVersion>& node_versions) {
   for (const auto& [node, version] : node_versions) {
     history_guard_.record_copy(view_.get_metadata(), node,
@@ -110,6 +119,9 @@ void Primary::handle_admin(NodeId caller, const AdminRequest& request,
   refresh_view();
   if (history_guard_.is_behind())
     return on_reply(Failure{FailureCode::kUnavailable, history_guard_.describe_problem()});
+  // The quorum can lapse while an operation is planned.
+  if (!has_quorum())
+    return on_reply(Failure{FailureCode::kUnavailable, "the node is not the control primary"});
   view_.defers_planning = view_.get_metadata().nodes.size() > kMaxInlineReadNodeCount ||
                           view_.count_groups() > ViewWorker::kGroupsPerIteration;
   if (view_.defers_planning && is_read_only_operation(request.operation))
@@ -121,6 +133,8 @@ void Primary::handle_admin(NodeId caller, const AdminRequest& request,
   }
   const Result<std::string> result =
       run_operation(view_, request.operation, request.arguments_json);
+  if (view_.requested_plan)
+    return operations_.enqueue_operation({caller, request, std::move(on_reply)});
   // Setting the present value is how an operator cancels a request that may still be under way.
   if (result && view_.get_metadata().version == old_version && confirms_change(request, *result))
     view_.change_metadata({});
@@ -178,14 +192,15 @@ void Primary::finish_admin(ReplyBody reply, std::uint64_t delta_count,
 void Primary::handle_tick() {
   refresh_view();
   confirm_quorum();
-  if (has_quorum() && !history_guard_.is_behind()) {
+  const bool is_serving = has_quorum() && !history_guard_.is_behind();
+  if (!std::exchange(was_quorum_lost_, !is_serving) && !is_serving && !sessions_.empty()) {
+    hit_probe<"control.primary_lost_quorum">();
+    log_warning("event=control_quorum_lost session_count={}", sessions_.size());
+  }
+  if (is_serving) {
     expire_sessions();
     supervise_cluster();
-  } else {
-    if (!sessions_.empty()) {
-      hit_probe<"control.primary_lost_quorum">();
-      log_warning("event=control_quorum_lost session_count={}", sessions_.size());
-    }
+  } else if (!can_keep_sessions() || history_guard_.is_behind()) {
     end_all_sessions();
     view_.clear_observations();
     observation_start_time_ = view_.now;
@@ -203,7 +218,13 @@ void Primary::confirm_quorum() {
       }));
 }
 
+void Primary::classify_groups() {
+  is_classifying_ = view_.classify_pending_groups(kMaxClassifiedGroupCount);
+  if (is_classifying_) loop_.post_task(lifetime_.guard_callback([this] { classify_groups(); }));
+}
+
 void Primary::supervise_cluster() {
+  if (!is_classifying_) classify_groups();
   store_decoy_key(view_);
   advance_roll(view_);
   advance_topic_lifecycles(view_);
@@ -246,8 +267,7 @@ void Primary::propose_changes() {
     is_proposal_scheduled_ = false;
     return;
   }
-  if (view_.get_metadata().nodes.size() >= kMinLargeClusterSize)
-    next_proposal_time_ = loop_.get_monotonic_time() + kProposalInterval;
+  if (view_.is_large()) next_proposal_time_ = loop_.get_monotonic_time() + kProposalInterval;
   const Command command = take_command();
   // The waiters go with the entry that holds the last of their changes.
   std::vector<vsr::ProposalCallback> waiters;

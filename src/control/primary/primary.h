@@ -5,8 +5,10 @@
 #include "control/primary/broadcast_schedule.h"
 #include "control/primary/change_fence.h"
 #include "control/primary/history_guard.h"
+#include "control/primary/operation_planner.h"
 #include "control/primary/placement_planner.h"
 #include "control/primary/send_queue.h"
+#include "control/primary/session_timeouts.h"
 #include "control/primary/state_machine.h"
 #include "control/transport.h"
 
@@ -35,6 +37,8 @@ class Primary {
 
   // While this is false the Primary must be given no request: another one may have replaced it.
   bool has_quorum() const;
+  // In a large cluster, sessions outlast a short lapse of the quorum. They are sent nothing then.
+  bool can_keep_sessions() const;
 
   const HistoryGuard& get_history_guard() const { return history_guard_; }
 
@@ -59,6 +63,11 @@ class Primary {
     MonotonicTime last_send_time;
     // The registration is committed and SessionStart is sent.
     bool is_started = false;
+    // Until then, what the node has, including the leaders that it has been sent.
+    MetadataVersion metadata_version;
+    bool reads_early_leaders = false;
+    std::vector<std::uint64_t> leader_digests;
+    std::size_t leader_frame_count = 0;
     // Updates that wait for the node's next heartbeat, oldest first.
     std::vector<Buffer> pending_frames;
   };
@@ -73,12 +82,13 @@ class Primary {
   std::optional<SessionEnd> check_history(const Register& request);
   std::optional<SessionEnd> find_identity_conflict(const NodeRegistration& node);
   std::optional<SessionEnd> check_growth(NodeId node) const;
-  std::size_t start_session(NodeId node, MetadataVersion version,
-                            const std::vector<std::uint64_t>& leader_digests);
+  Session* find_session(NodeId node, std::uint64_t session_id);
+  void schedule_session_start(NodeId node, std::uint64_t session_id);
+  std::size_t advance_session_start(NodeId node, Session& session);
   void merge_reports(NodeId node, const ReportSet& reports);
   void add_liveness(Update& update) const;
   void send_keepalive(Session& session);
-  void mark_down(NodeId node);
+  void mark_down(NodeId node, Duration grace_period = {});
   void expire_sessions();
   void end_all_sessions();
   void schedule_broadcast();
@@ -101,6 +111,8 @@ class Primary {
   void start_pending_branch();
   void confirm_quorum();
   void supervise_cluster();
+  // Spreads over several iterations what the next permit would otherwise do at once.
+  void classify_groups();
   // Reports kCompleted once all changes made so far are committed under this primary.
   void wait_for_commit(vsr::ProposalCallback on_outcome);
   void schedule_proposal();
@@ -125,11 +137,13 @@ class Primary {
   std::unique_ptr<io::Timer> proposal_timer_ = loop_.create_timer([this] { propose_changes(); });
   MonotonicTime quorum_time_;
   bool is_confirming_quorum_ = false;
+  bool was_quorum_lost_ = false;
   // Nodes that have no session are unknown until session_timeout after this, and then down.
   std::optional<MonotonicTime> observation_start_time_;
   MonotonicTime next_decommission_time_;
 
   std::map<NodeId, Session> sessions_;
+  SessionTimeouts timeouts_{loop_, view_};
   std::map<net::ConnectionId, NodeId> nodes_by_connection_;
   std::map<NodeId, Contender> contenders_;
   std::map<net::ConnectionId, Sender> subscribers_;
@@ -150,6 +164,11 @@ class Primary {
   std::unique_ptr<io::Timer> broadcast_timer_;
   SendQueue sends_{loop_};
   ViewWorker reader_{loop_, view_};
+  OperationPlanner operations_{
+      loop_, view_, [this](OperationPlanner::Operation operation) {
+        handle_admin(operation.caller, operation.request, std::move(operation.on_reply));
+      }};
+  bool is_classifying_ = false;
   PlacementPlanner planner_{
       loop_, view_,
       [this] { return has_quorum() && !history_guard_.is_behind() && !observation_start_time_; },

@@ -14,6 +14,8 @@ class SendQueue {
   // Returns the number of bytes that it has sent.
   using Send = Function<std::size_t()>;
 
+  static constexpr std::size_t kIterationBudget = 128 << 10;
+
   explicit SendQueue(io::EventLoop& loop) : loop_(loop) {}
 
   void enqueue_send(Send send) {
@@ -22,7 +24,6 @@ class SendQueue {
   }
 
  private:
-  static constexpr std::size_t kIterationBudget = 128 << 10;
   // The cost of a system call, in bytes.
   static constexpr std::size_t kSendCost = 8 << 10;
 

@@ -9,6 +9,14 @@
 #include "format/features.h"
 
 namespace vrlog::control {
+namespace {
+
+// Encoding or merging this many takes about 0.5 ms.
+constexpr std::size_t kMaxLeaderCountPerFrame = 512;
+// The table can change faster than it is sent.
+constexpr std::size_t kMaxLeaderFrameCount = 256;
+
+}  // namespace
 
 void Primary::handle_register(Sender sender, const Register& request) {
   refresh_view();
@@ -39,28 +47,34 @@ void Primary::handle_register(Sender sender, const Register& request) {
   const bool is_new_process = view_.get_metadata().version != old_version;
   nodes_by_connection_.erase(sessions_[node].connection);
   nodes_by_connection_[sender.connection] = node;
-  sessions_[node] = {
-      .id = request.session_id, .connection = sender.connection, .last_heard_time = view_.now};
-  if (view_.is_down(node)) {
+  sessions_[node] = {.id = request.session_id,
+                     .connection = sender.connection,
+                     .last_heard_time = view_.now,
+                     .metadata_version = request.metadata_version,
+                     // Release 1.5.0 ignores what precedes SessionStart.
+                     .reads_early_leaders =
+                         has_feature(request.node.format_versions.max, Feature::kPartitionLimits),
+                     .leader_digests = request.leader_digests};
+  timeouts_.add_session(node, is_new_process);
+  const bool was_down = view_.is_down(node);
+  view_.set_liveness(node, Liveness::kUp);
+  if (was_down) {
     log_info("event=node_up node={}", node);
     broadcasts_.record_liveness_change(node);
     has_liveness_changed_ = true;
   }
-  view_.set_liveness(node, Liveness::kUp);
   merge_reports(node, request.reports);
   // The next primary would take the lower positions of a restored volume for another restore.
   if (std::ranges::any_of(request.reports.node.volumes, &VolumeReport::is_restored))
     witnesses_to_propose_[node] = witnesses_.at(node);
   send_keepalive(sessions_[node]);
-  auto start = [this, node, session_id = request.session_id, version = request.metadata_version,
-                digests = request.leader_digests] {
-    const auto session = sessions_.find(node);
-    const bool is_current = session != sessions_.end() && session->second.id == session_id;
-    return is_current ? start_session(node, version, digests) : 0;
-  };
+  const std::uint64_t session_id = request.session_id;
   wait_for_commit(lifetime_.guard_callback([=, this](vsr::Outcome outcome) {
-    if (outcome != vsr::Outcome::kCompleted) return;
-    sends_.enqueue_send(start);
+    if (find_session(node, session_id) == nullptr) return;
+    // Its heartbeats would keep a session open that never starts.
+    if (outcome != vsr::Outcome::kCompleted) return mark_down(node);
+    schedule_session_start(node, session_id);
+    schedule_broadcast();
     if (is_new_process) announce_process_to_peers(node);
   }));
 }
@@ -117,13 +131,35 @@ std::optional<SessionEnd> Primary::find_identity_conflict(const NodeRegistration
                     .reason = describe_duplicate_node(node.id, known->peer_address)};
 }
 
-std::size_t Primary::start_session(NodeId node, MetadataVersion version,
-                                   const std::vector<std::uint64_t>& leader_digests) {
-  Session& session = sessions_.at(node);
-  session.is_started = true;
+Primary::Session* Primary::find_session(NodeId node, std::uint64_t session_id) {
+  const auto session = sessions_.find(node);
+  return session != sessions_.end() && session->second.id == session_id ? &session->second
+                                                                        : nullptr;
+}
+
+void Primary::schedule_session_start(NodeId node, std::uint64_t session_id) {
+  sends_.enqueue_send([this, node, session_id] {
+    Session* session = find_session(node, session_id);
+    return session != nullptr ? advance_session_start(node, *session) : 0;
+  });
+}
+
+// The leader table precedes SessionStart, after which the node answers clients from it.
+std::size_t Primary::advance_session_start(NodeId node, Session& session) {
   session.last_heard_time = loop_.get_monotonic_time();
-  Update update{.deltas = state_.list_deltas(version),
-                .leaders = leaders_.list_differences(leader_digests)};
+  timeouts_.record_activity(node);
+  const bool can_split =
+      session.reads_early_leaders && ++session.leader_frame_count <= kMaxLeaderFrameCount;
+  const std::size_t max_count = can_split ? kMaxLeaderCountPerFrame : SIZE_MAX;
+  Update update{.leaders = leaders_.list_differences(session.leader_digests, max_count)};
+  if (update.leaders.size() >= max_count) {
+    transport_.send_encoded_reply(session.connection, transport_.encode_frame(std::move(update)));
+    schedule_session_start(node, session.id);
+    return SendQueue::kIterationBudget;
+  }
+  session.is_started = true;
+  session.leader_digests = {};
+  update.deltas = state_.list_deltas(session.metadata_version);
   add_liveness(update);
   const Buffer frame = transport_.encode_frame(SessionStart{session.id, std::move(update)},
                                                state_.get_metadata().get_format_version());
@@ -138,11 +174,8 @@ void Primary::send_keepalive(Session& session) {
 }
 
 bool Primary::handle_heartbeat(Sender sender, const Heartbeat& heartbeat) {
-  const auto session = sessions_.find(sender.node);
-  if (session == sessions_.end() || session->second.id != heartbeat.session_id ||
-      session->second.connection != sender.connection) {
-    return false;
-  }
+  Session* session = find_session(sender.node, heartbeat.session_id);
+  if (session == nullptr || session->connection != sender.connection) return false;
   refresh_view();
   // A snapshot from before the finalize registers without volumes. Its next Register has them.
   if (!describe_volume_rollback(witnesses_.at(sender.node),
@@ -150,15 +183,16 @@ bool Primary::handle_heartbeat(Sender sender, const Heartbeat& heartbeat) {
                                 heartbeat.changes.node.volumes)
            .empty())
     return false;
-  session->second.last_heard_time = view_.now;
+  session->last_heard_time = view_.now;
+  timeouts_.record_activity(sender.node);
   merge_reports(sender.node, heartbeat.changes);
   record_process_activity(view_, sender.node);
-  if (view_.now - session->second.last_send_time <= view_.options.heartbeat_interval / 2)
+  if (view_.now - session->last_send_time <= view_.options.heartbeat_interval / 2 || !has_quorum())
     return true;
-  if (session->second.pending_frames.empty()) {
-    send_keepalive(session->second);
+  if (session->pending_frames.empty()) {
+    send_keepalive(*session);
   } else {
-    send_pending_frames(session->second);
+    send_pending_frames(*session);
   }
   return true;
 }
@@ -218,7 +252,8 @@ void Primary::handle_connection_closed(net::ConnectionId connection) {
   mark_down(found->second);
 }
 
-void Primary::mark_down(NodeId node) {
+void Primary::mark_down(NodeId node, Duration grace_period) {
+  timeouts_.remove_session(node);
   if (const auto session = sessions_.extract(node)) {
     nodes_by_connection_.erase(session.mapped().connection);
     witnesses_to_propose_[node] = witnesses_.at(node);
@@ -226,7 +261,7 @@ void Primary::mark_down(NodeId node) {
   }
   if (view_.get_metadata().find_node(node)->state != NodeState::kDecommissioned)
     log_info("event=node_down node={}", node);
-  view_.set_liveness(node, Liveness::kDown);
+  view_.set_liveness(node, Liveness::kDown, grace_period);
   slow_nodes_.erase(node);
   broadcasts_.record_liveness_change(node);
   has_liveness_changed_ = true;
@@ -249,15 +284,21 @@ void Primary::expire_sessions() {
     }
     if (!is_node_expected) observation_start_time_.reset();
   }
-  for (const auto& [node, session] : sessions_) {
-    if (view_.now - session.last_heard_time > timeout) silent_nodes.push_back(node);
-  }
   for (const NodeId node : silent_nodes) mark_down(node);
+  for (const NodeId node : timeouts_.take_expired_nodes()) {
+    // It waits for this primary. A node of release 1.5.0 sends no heartbeat meanwhile.
+    if (!sessions_.at(node).is_started && !sessions_.at(node).reads_early_leaders) {
+      timeouts_.add_session(node, /*is_new_process=*/true);
+    } else {
+      mark_down(node, timeouts_.get_grace_period());
+    }
+  }
 }
 
 void Primary::end_all_sessions() {
   for (const auto& [node, session] : std::exchange(sessions_, {})) {
     transport_.send_reply({node, session.connection}, SessionEnd{.session_id = session.id});
+    timeouts_.remove_session(node);
   }
   nodes_by_connection_.clear();
   for (const auto& [connection, sender] : std::exchange(subscribers_, {}))
@@ -290,7 +331,7 @@ void Primary::send_deferred_deltas(NodeId node) {
 void Primary::announce_process_to_peers(NodeId node) {
   if (!broadcasts_.is_deferred()) return;
   std::set<NodeId> peers;
-  for (const GroupId group : view_.list_groups(node)) {
+  for (const GroupId group : view_.list_distinct_groups(node)) {
     for (const format::Member& member :
          view_.get_metadata().find_assignment(group)->membership.members) {
       if (member.node != node) peers.insert(member.node);
@@ -300,7 +341,7 @@ void Primary::announce_process_to_peers(NodeId node) {
 }
 
 void Primary::send_pending_frames(Session& session) {
-  if (session.pending_frames.empty()) return;
+  if (session.pending_frames.empty() || !has_quorum()) return;
   session.last_send_time = view_.now;
   sends_.enqueue_send(
       [this, connection = session.connection, frames = std::exchange(session.pending_frames, {})] {
@@ -315,7 +356,7 @@ void Primary::send_pending_frames(Session& session) {
 
 void Primary::broadcast_update() {
   broadcast_time_ = MonotonicTime::min();
-  const bool should_piggyback = broadcasts_.should_piggyback(sessions_.size());
+  const bool should_piggyback = broadcasts_.should_piggyback();
   broadcasts_.record_broadcast(loop_.get_monotonic_time(), sessions_.size());
   Update update{.deltas = state_.list_deltas(broadcast_version_)};
   broadcast_version_ = state_.get_metadata().version;
@@ -331,6 +372,11 @@ void Primary::broadcast_update() {
     if (!session.is_started) continue;
     session.pending_frames.push_back(frame);
     if (!should_piggyback) send_pending_frames(session);
+  }
+  // The next primary can send each node just its missing leaders only if none is ahead of it.
+  for (const NodeId node : view_.get_metadata().find_assignment(kControlGroup)->target_nodes) {
+    if (const auto session = sessions_.find(node); session != sessions_.end())
+      send_pending_frames(session->second);
   }
   for (const auto& [connection, sender] : subscribers_)
     transport_.send_encoded_reply(connection, frame);

@@ -54,10 +54,9 @@ class FrozenControlState final : public vsr::FrozenState {
 }  // namespace
 
 Result<> ControlState::apply_command(Command command) {
-  ClusterMetadata::TopicCopies copies;
   for (MetadataDelta& delta : command.deltas) {
     const FormatVersion previous_format = metadata_.get_format_version();
-    TRY(metadata_.apply_delta(delta, copies));
+    TRY(metadata_.apply_delta(delta));
     if (metadata_.get_format_version() < previous_format)
       last_unreverted_version_ = delta.version - 1;
     // The delta of a revert is itself sent at the lower format version.

@@ -4,11 +4,13 @@ namespace vrlog::kafka {
 namespace {
 
 constexpr std::size_t kMaxCachedSize = std::size_t{4} << 20U;
+// The pause is this multiple of the build's elapsed time, which grows with the machine's load.
+constexpr int kPauseFactor = 9;
+constexpr Duration kMaxPause = 2s;
 
 }  // namespace
 
-void BodyCache::request_body(std::string key, absl::FunctionRef<BuildStep()> start_build,
-                             Callback on_done) {
+void BodyCache::request_body(std::string key, BuildStarter start_build, Callback on_done) {
   discard_stale_bodies();
   if (const auto cached = bodies_.find(key); cached != bodies_.end())
     return on_done(cached->second);
@@ -16,12 +18,34 @@ void BodyCache::request_body(std::string key, absl::FunctionRef<BuildStep()> sta
     if (build.generation == generation_ && build.key == key)
       return build.callbacks.push_back(std::move(on_done));
   }
-  Build build{.key = std::move(key), .generation = generation_, .run_step = start_build()};
-  build.callbacks.push_back(std::move(on_done));
+  if (const auto next = next_builds_.find(key); next != next_builds_.end()) {
+    next->second.start_build = std::move(start_build);
+    return next->second.callbacks.push_back(std::move(on_done));
+  }
+  std::vector<Callback> callbacks;
+  callbacks.push_back(std::move(on_done));
+  begin_build(std::move(key), start_build, std::move(callbacks));
+}
+
+void BodyCache::begin_build(std::string key, BuildStarter& start_build,
+                            std::vector<Callback> callbacks) {
+  Build build{std::move(key), generation_, start_build(), std::move(callbacks)};
   if (const std::optional<Chunks> body = build.run_step())
     return finish_build(std::move(build), *body);
+  next_builds_[build.key].pause_timer =
+      loop_.create_timer([this, key = build.key] { end_pause(key); });
   builds_.push_back(std::move(build));
-  if (builds_.size() == 1) schedule_step();
+  if (builds_.size() > 1) return;
+  first_build_start_time_ = loop_.get_monotonic_time();
+  schedule_step();
+}
+
+void BodyCache::end_pause(const std::string& key) {
+  auto entry = next_builds_.extract(key);
+  NextBuild& next = entry.mapped();
+  if (next.callbacks.empty()) return;
+  discard_stale_bodies();
+  begin_build(entry.key(), next.start_build, std::move(next.callbacks));
 }
 
 void BodyCache::discard_stale_bodies() {
@@ -38,6 +62,10 @@ void BodyCache::schedule_step() {
     if (!body) return schedule_step();
     Build build = std::move(builds_.front());
     builds_.pop_front();
+    const MonotonicTime now = loop_.get_monotonic_time();
+    const Duration elapsed = now - std::exchange(first_build_start_time_, now);
+    next_builds_.at(build.key).pause_timer->start_timer(
+        std::min(kPauseFactor * elapsed, kMaxPause));
     if (!builds_.empty()) schedule_step();
     finish_build(std::move(build), *body);
   }));

@@ -65,7 +65,7 @@ void send_metadata(const CallPointer& call, const MetadataRequest& request) {
                                 call->context.migration.get_generation(), call->has_stale_metadata,
                                 call->user_name.size(), call->user_name,
                                 to_string_view(frame.bytes).substr(frame.header_size));
-  const auto start_build = [&] {
+  const auto start_build = [call, request, client] {
     return [call, builder = MetadataBuilder(call, request, client)]() mutable {
       const std::optional<MetadataResponse> response = builder.run_step();
       return response ? std::optional(call->encode_body<MetadataRequest>(*response)) : std::nullopt;

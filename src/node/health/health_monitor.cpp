@@ -72,9 +72,7 @@ bool HealthMonitor::may_be_slow(MonotonicTime now) const {
   if (!is_within_minority(options_.node_id, is_slow(), slow_peers, std::ssize(peers_) + 1))
     return false;
   if (agent_.get_slow_nodes().empty()) return true;
-  const auto node_count = std::ranges::count_if(agent_.get_metadata()->nodes, [](const auto& node) {
-    return node.second->state != control::NodeState::kDecommissioned;
-  });
+  const auto node_count = static_cast<std::int64_t>(agent_.get_metadata()->node_summary.node_count);
   return is_within_minority(options_.node_id, is_slow(), agent_.get_slow_nodes(), node_count);
 }
 

@@ -241,26 +241,6 @@ TEST(ClusterMetadata, RefusesADeltaThatDoesNotFit) {
   EXPECT_TRUE(metadata.apply_delta({.version = next}));
 }
 
-TEST(ClusterMetadata, CopiesATopicOnceInASeriesOfDeltas) {
-  ClusterMetadata metadata = ModelCluster(3, 3).get_metadata();
-  const ClusterMetadata original = metadata;
-  Assignment assignment = *metadata.find_assignment(kControlGroup);
-  ClusterMetadata::TopicCopies copies;
-  const auto set_target = [&](NodeId node) {
-    assignment.target_nodes = {node};
-    EXPECT_TRUE(metadata.apply_delta(
-        {.version = metadata.version + 1, .assignments = {{kControlGroup, assignment}}}, copies));
-    EXPECT_EQ(metadata.find_assignment(kControlGroup)->target_nodes, std::vector{node});
-    return metadata.topics.at(kControlTopic);
-  };
-  const auto first_copy = set_target(NodeId{1});
-  EXPECT_EQ(set_target(NodeId{2}), first_copy);
-  EXPECT_EQ(original.find_assignment(kControlGroup)->target_nodes.size(), 3);
-
-  ASSERT_TRUE(metadata.apply_delta(original.make_snapshot(), copies));
-  EXPECT_NE(set_target(NodeId{3}), first_copy);
-}
-
 TEST(LeaderTable, SendsOnlyTheBucketsThatDifferAndKeepsTheHighestEpoch) {
   LeaderTable table;
   for (std::uint32_t index = 0; index < 10'000; ++index)
@@ -269,8 +249,10 @@ TEST(LeaderTable, SendsOnlyTheBucketsThatDifferAndKeepsTheHighestEpoch) {
   const GroupId group{kFirstUserTopic, 77};
   EXPECT_TRUE(table.merge_leader({group, NodeId{2}, LeaderEpoch{2}}));
   EXPECT_FALSE(table.merge_leader({group, NodeId{1}, LeaderEpoch{1}}));
-  const std::vector<LeaderInfo> differences = table.list_differences(copy.get_digests());
-  EXPECT_LE(differences.size(), 40);
+  std::vector<std::uint64_t> digests = copy.get_digests();
+  const std::vector<LeaderInfo> differences = table.list_differences(digests);
+  EXPECT_EQ(differences.size(), 1);
+  EXPECT_EQ(digests, table.get_digests());
   for (const LeaderInfo& leader : differences) copy.merge_leader(leader);
   EXPECT_EQ(copy.find_leader(group)->leader, NodeId{2});
   EXPECT_EQ(copy.get_digests(), table.get_digests());

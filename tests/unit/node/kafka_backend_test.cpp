@@ -27,9 +27,9 @@ TEST(KafkaBackend, NamesLastSuccessorWhileLeaderHasJustExited) {
   assignment->membership.members = {{NodeId(1)}, {NodeId(2)}, {NodeId(3)}};
   assignment->target_nodes = assignment->list_member_nodes();
   const auto topic = std::make_shared<control::Topic>();
-  topic->partitions = {assignment};
+  topic->partitions.set_element(0, assignment);
   const auto metadata = std::make_shared<control::ClusterMetadata>();
-  metadata->topics[group.topic] = topic;
+  metadata->topics.set_value(group.topic, topic);
   ClusterView view{.metadata = metadata};
   view.leaders[group].leader = NodeId(2);
 

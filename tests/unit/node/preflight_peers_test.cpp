@@ -18,7 +18,7 @@ ClusterView make_view(std::string_view builds) {
     node->peer_address = {"host", id};
     node->build_id = build;
     if (build == 'x') node->state = control::NodeState::kDecommissioned;
-    metadata->nodes[node->id] = node;
+    metadata->nodes.set_value(node->id, node);
   }
   return {.metadata = metadata};
 }
