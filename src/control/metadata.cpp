@@ -87,12 +87,9 @@ void apply_quota_changes(ClusterMetadata& metadata, QuotaTable quotas) {
 }  // namespace
 
 void NodeSummary::add_node(const NodeInfo& node) {
-  if (node.permit) {
-    permit_holders.insert(node.id);
-  } else {
-    ++settled_builds[node.build_id];
-  }
+  if (node.permit) permit_holders.insert(node.id);
   if (node.state == NodeState::kDecommissioned) return;
+  if (!node.permit) ++settled_builds[node.build_id];
   ++node_count;
   ++max_command_sizes[node.max_command_size];
   ++max_format_versions[node.format_versions.max];
@@ -102,8 +99,9 @@ void NodeSummary::remove_node(const NodeInfo& node) {
   const auto remove_value = [](auto& counts, const auto& value) {
     if (--counts.at(value) == 0) counts.erase(value);
   };
-  if (permit_holders.erase(node.id) == 0) remove_value(settled_builds, node.build_id);
+  permit_holders.erase(node.id);
   if (node.state == NodeState::kDecommissioned) return;
+  if (!node.permit) remove_value(settled_builds, node.build_id);
   --node_count;
   remove_value(max_command_sizes, node.max_command_size);
   remove_value(max_format_versions, node.format_versions.max);

@@ -17,12 +17,12 @@ struct Topic : TopicDefinition {
 
 // What frequent decisions need to know about all nodes.
 struct NodeSummary {
-  // These three omit decommissioned nodes. The maps count the nodes that have each value.
+  std::set<NodeId> permit_holders;
+  // The rest omits decommissioned nodes. Each map counts the nodes that have a value.
   std::size_t node_count = 0;
   std::map<std::uint32_t, std::size_t> max_command_sizes;
   std::map<FormatVersion, std::size_t> max_format_versions;
-  std::set<NodeId> permit_holders;
-  // Counts the nodes without a permit that run each build ID.
+  // The build IDs of the nodes without a permit.
   std::map<std::string, std::size_t> settled_builds;
 
   void add_node(const NodeInfo& node);

@@ -4,7 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/log.h"
-#include "control/policy/permits.h"
+#include "control/options.h"
 #include "node/assignment/lost_epochs.h"
 
 namespace vrlog::node {
@@ -54,6 +54,19 @@ std::size_t count_members(const std::vector<vsr::ReplicaProgress>& progress,
       progress, [&](const vsr::ReplicaProgress& peer) { return peer.is_voting && peer.*flag; });
 }
 
+// Returns a control node that the roll has passed, if primary is about to be upgraded.
+const control::NodeInfo* find_upgraded_successor(const control::ClusterMetadata& metadata,
+                                                 NodeId primary) {
+  const control::NodeInfo* info = metadata.find_node(primary);
+  if (info == nullptr || !info->permit || info->permit->process_id != info->process_id)
+    return nullptr;
+  for (const NodeId node : metadata.find_assignment(kControlGroup)->target_nodes) {
+    const control::NodeInfo* other = metadata.find_node(node);
+    if (!other->permit && other->build_id == info->permit->target_build_id) return other;
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 void PrimaryReconciler::reconcile_group(const control::ClusterMetadata& metadata,
@@ -78,10 +91,16 @@ void PrimaryReconciler::reconcile_group(const control::ClusterMetadata& metadata
   rewrite_sole_state();
   reconcile_format(metadata.find_topic(group.topic)->format_version);
   // Every node registers again after a change of the control primary.
+  const control::NodeSummary& summary = metadata.node_summary;
+  if (group == kControlGroup && metadata.nodes.size() >= control::kMinLargeClusterSize &&
+      (!summary.permit_holders.empty() || summary.settled_builds.size() > 1)) {
+    return reconcile_primary(find_upgraded_successor(metadata, options_.node_id), progress, {},
+                             now);
+  }
   // With thousands of groups to report, that must not coincide with a step of a roll.
   constexpr std::size_t kMinLargeReplicaCount = 2000;
   if (group == kControlGroup && context_.replica_count >= kMinLargeReplicaCount &&
-      !control::list_permit_holders(metadata).empty()) {
+      !summary.permit_holders.empty()) {
     return reconcile_primary(nullptr, progress, {}, now);
   }
   const Duration step_duration = replica::get_time_per_replica(context_.replica_count) *
