@@ -260,7 +260,7 @@ TEST_F(MetadataBase, ACrashAtAnyWriteLeavesTheOldOrTheNewVersion) {
     for (int write_count = 0; write_count <= 3; ++write_count) {
       SCOPED_TRACE(fmt::format("level={} write_count={}", level, write_count));
       host.files = old_files;
-      cluster.view = old_view;
+      cluster.view = ClusterView(old_view);
       read_after_restart();
       set_level(level);
       store_changes(write_count);
