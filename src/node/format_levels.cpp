@@ -85,6 +85,21 @@ ShardReport make_shard_report(Shard& shard, const control::ClusterMetadata& meta
   return report;
 }
 
+// Returns whether replicas that are converted for previous are also converted for metadata.
+bool requires_same_state(const control::ClusterMetadata& previous,
+                         const control::ClusterMetadata& metadata, NodeId local_node) {
+  bool has_changed_topic = false;
+  metadata.topics.for_each_difference(
+      previous.topics, [&](TopicId /*id*/, const auto* old_topic, const auto* topic) {
+        has_changed_topic |= old_topic == nullptr || topic == nullptr ||
+                             (*old_topic)->format_version != (*topic)->format_version;
+      });
+  const control::NodeInfo* node = metadata.find_node(local_node);
+  return !has_changed_topic && previous.lineage == metadata.lineage &&
+         previous.formats.change_version == metadata.formats.change_version && node != nullptr &&
+         node->state == control::NodeState::kActive;
+}
+
 }  // namespace
 
 FormatLevels::FormatLevels(const ShardSet& shards, const ShardSet& all_shards,
@@ -97,6 +112,12 @@ FormatLevels::FormatLevels(const ShardSet& shards, const ShardSet& all_shards,
 void FormatLevels::poll_shards(std::shared_ptr<const control::ClusterMetadata> metadata) {
   latest_metadata_ = metadata;
   if (std::exchange(is_busy_, true)) return;
+  if (converted_metadata_ && converted_metadata_->version == report_.converted_version &&
+      requires_same_state(*converted_metadata_, *metadata,
+                          shards_.shards.front()->get_options().node_id)) {
+    report_.converted_version = metadata->version;
+    converted_metadata_ = metadata;
+  }
   const auto handle_reports = [this, metadata](const std::vector<ShardReport>& reports) {
     for (std::size_t index = 0; index < reports.size(); ++index) {
       report_.wal_positions[index] =
@@ -127,6 +148,7 @@ void FormatLevels::poll_shards(std::shared_ptr<const control::ClusterMetadata> m
     } else {
       if (is_converted && formats.level == report_.format_level) {
         report_.converted_version = metadata->version;
+        converted_metadata_ = metadata;
       }
       is_busy_ = false;
     }

@@ -28,6 +28,8 @@ class FormatLevels {
   storage::MirroredNodeStore& store_;
   control::NodeReport report_;
   std::shared_ptr<const control::ClusterMetadata> latest_metadata_;
+  // That of report_.converted_version.
+  std::shared_ptr<const control::ClusterMetadata> converted_metadata_;
   bool is_busy_ = false;
   Lifetime lifetime_;
 };

@@ -26,6 +26,7 @@
 #include "node/preflight_peers.h"
 #include "node/problem_monitor.h"
 #include "node/record_operations.h"
+#include "node/replica_scan.h"
 #include "node/restore_confirmation.h"
 #include "node/salvage_operations.h"
 #include "node/schemas.h"
@@ -137,7 +138,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     readiness_.emplace(shards_, *problem_monitor_);
     client_migration_.emplace(options_, identity_.process_id, all_shards_);
     health_monitor_.emplace(options_, identity_.process_id, all_shards_, *agent_,
-                            [this] { publish_draining(); });
+                            StoredSlowState(environment_.get_volatile_memory(), directory.options.path), [this] { publish_draining(); });
     first_shard.set_health_monitor(*health_monitor_);
     load_survey_.emplace(options_, all_shards_, *agent_, load_);
     distributor_.emplace(options_, all_shards_, environment_.get_loop_pool(),
@@ -208,7 +209,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   }
 
   void collect_statistics(Function<void(NodeStatistics)> on_done) override {
-    all_shards_.query_all(std::mem_fn(&Shard::list_statistics),
+    all_shards_.collect_from_all<std::vector<ShardStatistics>>(&collect_shard_statistics,
                           [this, on_done = std::move(on_done)](auto parts_by_shard) mutable {
                             std::vector<ShardStatistics> shards;
                             for (auto& parts : parts_by_shard)
@@ -268,6 +269,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     auto release = [this, on_released = std::move(on_released)](const Result<>& /*saved*/) mutable {
       agent_->stop_reporting();
       is_releasing_ = true;
+      health_monitor_->release_stored_state();
       all_shards_.run_on_all(std::mem_fn(&Shard::release_storage),
                              [this, on_released = std::move(on_released)]() mutable {
                                levels_.reset();

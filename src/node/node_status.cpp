@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "node/pending_work.h"
+#include "node/replica_scan.h"
 
 namespace vrlog::node {
 namespace {
@@ -57,17 +58,21 @@ nlohmann::json describe_disks(const std::vector<replica::VolumeStatus>& volumes)
   return disks;
 }
 
-ShardStatus make_shard_status(Shard& shard, const NodeOptions& options) {
-  ShardStatus status{.pending_work = find_pending_shard_work(shard, options)};
-  if (shard.get_replicas() == nullptr) return status;
-  shard.get_replicas()->for_each_set([&](const replica::ReplicaSet& set) {
-    set.for_each_replica([&](const replica::HostedReplica& replica) {
-      status.is_voting = status.is_voting || replica.is_voting();
-      status.replicas.push_back(describe_replica(replica, *shard.get_view().metadata));
-      status.replicas.back()["data_directory"] = set.get_volume().get_path();
-    });
-  });
-  return status;
+void collect_shard_status(Shard& shard, Function<void(ShardStatus)> on_done) {
+  // At about 10 us each.
+  constexpr std::size_t kBatchSize = 64;
+  const auto status = std::make_shared<ShardStatus>();
+  scan_replicas(
+      shard, kBatchSize,
+      [&shard, status](const replica::HostedReplica& replica, const replica::ReplicaSet& set) {
+        status->is_voting = status->is_voting || replica.is_voting();
+        status->replicas.push_back(describe_replica(replica, *shard.get_view().metadata));
+        status->replicas.back()["data_directory"] = set.get_volume().get_path();
+      },
+      [&shard, status, on_done = std::move(on_done)](bool /*is_complete*/) mutable {
+        status->pending_work = find_pending_shard_work(shard, shard.get_options());
+        on_done(std::move(*status));
+      });
 }
 
 }  // namespace
@@ -81,8 +86,7 @@ void collect_node_status(const ShardSet& shards, const NodeOptions& options,
                          const control::Agent& agent, const control::NodeReport& report,
                          Readiness readiness, const std::vector<replica::VolumeStatus>& volumes,
                          Function<void(Result<nlohmann::json>)> on_done) {
-  const auto query = [&options](Shard& shard) { return make_shard_status(shard, options); };
-  shards.query_all(query, [&options, &agent, readiness = std::move(readiness),
+  shards.collect_from_all<ShardStatus>(&collect_shard_status, [&options, &agent, readiness = std::move(readiness),
                            disks = describe_disks(volumes), version = agent.get_metadata()->version,
                            node_work = find_pending_node_work(agent, report),
                            on_done =
@@ -109,7 +113,7 @@ void collect_node_status(const ShardSet& shards, const NodeOptions& options,
                            {"pending_work", total.pending_work},
                            {"is_voting", total.is_voting},
                            {"disks", disks},
-                           {"replicas", total.replicas}});
+                           {"replicas", std::move(total.replicas)}});
   });
 }
 

@@ -34,11 +34,22 @@ struct ShardSet {
   template <typename Query, typename Value = std::invoke_result_t<Query, Shard&>>
   void query_all(const Query& query,
                  std::type_identity_t<Function<void(std::vector<Value>)>> on_done) const {
+    collect_from_all<Value>(
+        [query](Shard& shard, Function<void(Value)> on_value) { on_value(query(shard)); },
+        std::move(on_done));
+  }
+
+  // The same for a query(shard, on_value) that takes several iterations.
+  template <typename Value>
+  void collect_from_all(const auto& query, Function<void(std::vector<Value>)> on_done) const {
     auto values = std::make_shared<std::vector<Value>>(shards.size());
     run_on_all(
         [query, values](Shard& shard, Task on_shard_done) {
-          (*values)[shard.get_index()] = query(shard);
-          on_shard_done();
+          query(shard, [values, index = shard.get_index(),
+                        on_shard_done = std::move(on_shard_done)](Value value) mutable {
+            (*values)[index] = std::move(value);
+            on_shard_done();
+          });
         },
         [values, on_done = std::move(on_done)]() mutable { on_done(std::move(*values)); });
   }

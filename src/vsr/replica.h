@@ -87,8 +87,9 @@ class Replica {
   // Raises or lowers the format version. Fails unless can_propose() and version is readable.
   Result<format::EntryId> propose_format(FormatVersion version, MonotonicTime now);
   // Starts a view change to the next view that target leads. Returns false, and does nothing,
-  // unless this replica leads and target is a caught-up member that is willing to lead.
-  bool start_handover(NodeId target, MonotonicTime now);
+  // unless this replica leads and target is a caught-up member of at least min_candidacy.
+  bool start_handover(NodeId target, MonotonicTime now,
+                      Candidacy min_candidacy = Candidacy::kEligible);
   // While false, view changes prefer other members, and a primary hands over as soon as it can.
   void set_willing_to_lead(bool is_willing, MonotonicTime now);
   // A backup with a full disk falls behind while the other members form a majority. It would

@@ -93,11 +93,11 @@ void Replica::hand_over_to(NodeId target) {
   request_view(leadership_.find_next_view(view_.view, target));
 }
 
-bool Replica::start_handover(NodeId target, MonotonicTime now) {
+bool Replica::start_handover(NodeId target, MonotonicTime now, Candidacy min_candidacy) {
   advance_clock(now);
   const Peer* peer = peers_.find_peer(target);
   if (!get_leading_view() || next_view_ > view_.view || peer == nullptr ||
-      peer->heartbeat.candidacy != Candidacy::kEligible || !is_handover_target(*peer)) {
+      peer->heartbeat.candidacy < min_candidacy || !is_handover_target(*peer)) {
     return false;
   }
   hand_over_to(target);

@@ -90,6 +90,7 @@ void PrimaryReconciler::reconcile_group(const control::ClusterMetadata& metadata
   }
   rewrite_sole_state();
   reconcile_format(metadata.find_topic(group.topic)->format_version);
+  hand_over_to_fallback(metadata, progress);
   // Every node registers again after a change of the control primary.
   const control::NodeSummary& summary = metadata.node_summary;
   if (group == kControlGroup && metadata.nodes.size() >= control::kMinLargeClusterSize &&
@@ -330,6 +331,23 @@ void PrimaryReconciler::propose_due_digest(const Progress& progress, MonotonicTi
   replica_.send_event([&](vsr::Replica& replica, MonotonicTime time) {
     digest_op_ = replica.propose_entry(format::EntryKind::kDigest, {}, 0, time).op;
   });
+}
+
+// The protocol hands over only to a member that is willing to lead. A node that is about to restart
+// also settles for a slow one, which holds no permit and so does not hand the group back.
+void PrimaryReconciler::hand_over_to_fallback(const control::ClusterMetadata& metadata,
+                                              const Progress& progress) {
+  const control::NodeInfo* local = metadata.find_node(options_.node_id);
+  if (local == nullptr || !local->permit ||
+      count_members(progress, &vsr::ReplicaProgress::is_willing_to_lead) > 0)
+    return;
+  for (const vsr::ReplicaProgress& peer : progress) {
+    const control::NodeInfo* node = metadata.find_node(peer.identity.node);
+    if (!peer.is_voting || !peer.is_caught_up || node == nullptr || node->permit) continue;
+    replica_.send_event([&](vsr::Replica& protocol, MonotonicTime now) {
+      protocol.start_handover(node->id, now, vsr::Candidacy::kFallback);
+    });
+  }
 }
 
 void PrimaryReconciler::reconcile_primary(const control::NodeInfo* preferred,

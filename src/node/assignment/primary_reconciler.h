@@ -47,6 +47,7 @@ class PrimaryReconciler {
   control::DigestState get_reported_digest_state(const Progress& progress) const;
   bool wait_until(MonotonicTime time, MonotonicTime now);
   void propose_due_digest(const Progress& progress, MonotonicTime now);
+  void hand_over_to_fallback(const control::ClusterMetadata& metadata, const Progress& progress);
   void reconcile_primary(const control::NodeInfo* preferred, const Progress& progress,
                          Duration delay, MonotonicTime now);
 

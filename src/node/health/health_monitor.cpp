@@ -15,16 +15,18 @@ constexpr Duration kChangeWindow = 2s;
 
 HealthMonitor::HealthMonitor(const NodeOptions& options, net::ProcessId process_id,
                              const ShardSet& all_shards, const control::Agent& agent,
-                             Task on_change)
+                             StoredSlowState stored_state, Task on_change)
     : options_(options),
       process_id_(process_id),
       shards_(all_shards),
       agent_(agent),
-      on_change_(std::move(on_change)) {}
+      on_change_(std::move(on_change)),
+      stored_state_(std::move(stored_state)) {}
 
 void HealthMonitor::handle_tick(const net::PeerSender& sender) {
   const MonotonicTime now = shards_.loop.get_monotonic_time();
   meter_.record_tick(now);
+  if (tick_count_ == 0 && is_slow()) on_change_();
   if (++tick_count_ * options_.tick_interval % options_.heartbeat_interval >=
       options_.tick_interval)
     return;
@@ -32,6 +34,7 @@ void HealthMonitor::handle_tick(const net::PeerSender& sender) {
   HealthReport report = meter_.make_report(now);
   report.slow_resource = state_.get_slow_resource();
   update_state(report, now);
+  stored_state_.save_state(state_, now);
   report.slow_resource = state_.get_slow_resource();
   publish_congested_peers();
   if (sender.format_level < HealthReport::kFirstVersion) return;

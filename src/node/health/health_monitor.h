@@ -2,7 +2,7 @@
 
 #include "node/health/peer_comparison.h"
 #include "node/health/resource_meter.h"
-#include "node/health/slow_state.h"
+#include "node/health/stored_slow_state.h"
 
 namespace vrlog::node {
 
@@ -12,11 +12,14 @@ class HealthMonitor {
  public:
   // on_change follows each change of is_slow().
   HealthMonitor(const NodeOptions& options, net::ProcessId process_id, const ShardSet& all_shards,
-                const control::Agent& agent, Task on_change);
+                const control::Agent& agent, StoredSlowState stored_state, Task on_change);
 
   // Runs in the shard's tick, so that a report shares a packet with the heartbeats.
   void handle_tick(const net::PeerSender& sender);
   void handle_report(const net::FrameSource& source, HealthReport report);
+
+  // The successor waits for this.
+  void release_stored_state() { stored_state_ = {}; }
 
   bool is_slow() const { return state_.is_slow(); }
   // Requires is_slow().
@@ -51,7 +54,8 @@ class HealthMonitor {
   std::deque<std::pair<MonotonicTime, control::MetadataVersion>> metadata_versions_;
   // The latest result of find_slow_resource.
   SlowResource suspected_resource_ = SlowResource::kNone;
-  SlowState state_;
+  StoredSlowState stored_state_;
+  SlowState state_ = stored_state_.load_state(boot_time_);
   // As they were last published.
   std::set<NodeId> congested_nodes_;
 };

@@ -1,18 +1,24 @@
 #include "node/load/traffic_sampler.h"
 
+#include "node/replica_scan.h"
+
 namespace vrlog::node {
 namespace {
 
 using TopicSizes = std::map<TopicId, std::uint64_t>;
 
-TopicSizes measure_topic_sizes(Shard& shard) {
-  TopicSizes sizes;
-  if (shard.get_replicas() == nullptr) return sizes;
-  shard.get_replicas()->for_each_replica([&](const replica::HostedReplica& replica) {
-    if (const vsr::RecordStore* records = replica.get_machine().get_record_store())
-      sizes[replica.get_group().topic] += records->get_stored_size();
-  });
-  return sizes;
+void measure_topic_sizes(Shard& shard, Function<void(TopicSizes)> on_done) {
+  constexpr std::size_t kBatchSize = 512;
+  const auto sizes = std::make_shared<TopicSizes>();
+  scan_replicas(
+      shard, kBatchSize,
+      [sizes](const replica::HostedReplica& replica, const replica::ReplicaSet& /*set*/) {
+        if (const vsr::RecordStore* records = replica.get_machine().get_record_store())
+          (*sizes)[replica.get_group().topic] += records->get_stored_size();
+      },
+      [sizes, on_done = std::move(on_done)](bool /*is_complete*/) mutable {
+        on_done(std::move(*sizes));
+      });
 }
 
 // Returns the LoadReport::kMaxRowCount entries with the most bytes, so that only those get names.
@@ -98,7 +104,7 @@ std::optional<LoadReport> TrafficSampler::make_report() const {
 }
 
 void TrafficSampler::collect_topic_usage(Function<void(NodeUsage)> on_done) const {
-  shards_.query_all(&measure_topic_sizes, [this, on_done = std::move(on_done)](
+  shards_.collect_from_all<TopicSizes>(&measure_topic_sizes, [this, on_done = std::move(on_done)](
                                               const std::vector<TopicSizes>& shards) mutable {
     NodeUsage usage{.topic_traffic = {{kOtherTopics, other_total_}},
                     .topic_sizes = {{kOtherTopics, 0}}};

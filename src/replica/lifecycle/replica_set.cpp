@@ -229,6 +229,7 @@ void ReplicaSet::report_problems() {
   source_.report_problems(std::move(changes));
 }
 
+// node::collect_shard_statistics adds the running replicas.
 void ReplicaSet::add_statistics(ReplicaSetStatistics& statistics) const {
   statistics.storage = store_.get_statistics();
   statistics.segments = segment_cache_.get_statistics();
@@ -236,17 +237,9 @@ void ReplicaSet::add_statistics(ReplicaSetStatistics& statistics) const {
   statistics.is_disk_full = store_.is_disk_full();
   statistics.replicas = closed_totals_;
   statistics.replicas.forked_replica_count = std::ranges::count_if(slots_, [](const auto& entry) {
-    return entry.second.replica && entry.second.replica->get_protocol().get_fork();
-  });
-  for_each_replica([&](const HostedReplica& replica) {
-    if (replica.get_group() != kControlGroup && !replica.is_voting() &&
-        !replica.get_protocol().get_durable_state().is_sealed &&
-        replica.get_protocol().get_role() != vsr::Role::kLearner) {
-      ++statistics.replicas.leaderless_replica_count;
-    }
-    statistics.replicas.add_counters(replica.get_protocol().get_statistics());
-    statistics.replicas.add_gauges(replica.get_protocol().get_status(),
-                                   replica.get_machine().get_record_store());
+    const ReplicaSlot& slot = entry.second;
+    return slot.state != SlotState::kRunning && slot.replica &&
+           slot.replica->get_protocol().get_fork();
   });
 }
 
