@@ -208,10 +208,9 @@ class SharedMap : public SharedChunks<std::pair<Key, Value>> {
 
   // Returns where key is or belongs. Requires a chunk.
   Position find_position(const auto& key) const {
-    const auto chunk =
-        std::partition_point(chunks_.begin(), chunks_.end() - 1, [&](const auto& candidate) {
-          return candidate->elements.back().first < key;
-        });
+    const auto chunk = std::partition_point(
+        chunks_.begin(), chunks_.end() - 1,
+        [&](const auto& candidate) { return candidate->elements.back().first < key; });
     const std::vector<Entry>& entries = (*chunk)->elements;
     const auto entry = std::partition_point(entries.begin(), entries.end(),
                                             [&](const Entry& other) { return other.first < key; });

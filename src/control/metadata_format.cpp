@@ -1,7 +1,7 @@
 #include "control/metadata_format.h"
 
-#include "control/partition_limits.h"
 #include "base/user_names.h"
+#include "control/partition_limits.h"
 #include "format/encoder.h"
 #include "format/entry_limits.h"
 #include "format/features.h"

@@ -137,8 +137,10 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     problem_monitor_.emplace(all_shards_, volumes_, environment_, *agent_);
     readiness_.emplace(shards_, *problem_monitor_);
     client_migration_.emplace(options_, identity_.process_id, all_shards_);
-    health_monitor_.emplace(options_, identity_.process_id, all_shards_, *agent_,
-                            StoredSlowState(environment_.get_volatile_memory(), directory.options.path), [this] { publish_draining(); });
+    health_monitor_.emplace(
+        options_, identity_.process_id, all_shards_, *agent_,
+        StoredSlowState(environment_.get_volatile_memory(), directory.options.path),
+        [this] { publish_draining(); });
     first_shard.set_health_monitor(*health_monitor_);
     load_survey_.emplace(options_, all_shards_, *agent_, load_);
     distributor_.emplace(options_, all_shards_, environment_.get_loop_pool(),
@@ -209,18 +211,18 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   }
 
   void collect_statistics(Function<void(NodeStatistics)> on_done) override {
-    all_shards_.collect_from_all<std::vector<ShardStatistics>>(&collect_shard_statistics,
-                          [this, on_done = std::move(on_done)](auto parts_by_shard) mutable {
-                            std::vector<ShardStatistics> shards;
-                            for (auto& parts : parts_by_shard)
-                              std::ranges::move(parts, std::back_inserter(shards));
-                            on_done({.shards = std::move(shards),
-                                     .volumes = volumes_.list_statuses(),
-                                     .agent = agent_->get_statistics(),
-                                     .metadata = agent_->get_metadata(),
-                                     .control_primary = agent_->get_control_primary(),
-                                     .problems = problem_monitor_->get_problems()});
-                          });
+    all_shards_.collect_from_all<std::vector<ShardStatistics>>(
+        &collect_shard_statistics,
+        [this, on_done = std::move(on_done)](auto parts_by_shard) mutable {
+          std::vector<ShardStatistics> shards;
+          for (auto& parts : parts_by_shard) std::ranges::move(parts, std::back_inserter(shards));
+          on_done({.shards = std::move(shards),
+                   .volumes = volumes_.list_statuses(),
+                   .agent = agent_->get_statistics(),
+                   .metadata = agent_->get_metadata(),
+                   .control_primary = agent_->get_control_primary(),
+                   .problems = problem_monitor_->get_problems()});
+        });
   }
 
   void collect_usage(Function<void(NodeUsage)> on_done) override {

@@ -86,21 +86,22 @@ void collect_node_status(const ShardSet& shards, const NodeOptions& options,
                          const control::Agent& agent, const control::NodeReport& report,
                          Readiness readiness, const std::vector<replica::VolumeStatus>& volumes,
                          Function<void(Result<nlohmann::json>)> on_done) {
-  shards.collect_from_all<ShardStatus>(&collect_shard_status, [&options, &agent, readiness = std::move(readiness),
-                           disks = describe_disks(volumes), version = agent.get_metadata()->version,
-                           node_work = find_pending_node_work(agent, report),
-                           on_done =
-                               std::move(on_done)](std::vector<ShardStatus> statuses) mutable {
-    ShardStatus total{.pending_work = std::move(node_work)};
-    // The shards' results do not cover metadata that has arrived since.
-    if (agent.get_metadata()->version != version)
-      total.pending_work = "new metadata is being applied";
-    for (ShardStatus& status : statuses) {
-      total.is_voting = total.is_voting || status.is_voting;
-      if (total.pending_work.empty()) total.pending_work = status.pending_work;
-      std::ranges::move(status.replicas, std::back_inserter(total.replicas));
-    }
-    on_done(nlohmann::json{{"node_id", options.node_id.value},
+  shards.collect_from_all<ShardStatus>(
+      &collect_shard_status,
+      [&options, &agent, readiness = std::move(readiness), disks = describe_disks(volumes),
+       version = agent.get_metadata()->version, node_work = find_pending_node_work(agent, report),
+       on_done = std::move(on_done)](std::vector<ShardStatus> statuses) mutable {
+        ShardStatus total{.pending_work = std::move(node_work)};
+        // The shards' results do not cover metadata that has arrived since.
+        if (agent.get_metadata()->version != version)
+          total.pending_work = "new metadata is being applied";
+        for (ShardStatus& status : statuses) {
+          total.is_voting = total.is_voting || status.is_voting;
+          if (total.pending_work.empty()) total.pending_work = status.pending_work;
+          std::ranges::move(status.replicas, std::back_inserter(total.replicas));
+        }
+        on_done(
+            nlohmann::json{{"node_id", options.node_id.value},
                            {"cluster_id", fmt::format("{:016x}", agent.get_metadata()->cluster_id)},
                            {"build_version", options.build_version},
                            {"build_id", options.build_id},
@@ -114,7 +115,7 @@ void collect_node_status(const ShardSet& shards, const NodeOptions& options,
                            {"is_voting", total.is_voting},
                            {"disks", disks},
                            {"replicas", std::move(total.replicas)}});
-  });
+      });
 }
 
 }  // namespace vrlog::node

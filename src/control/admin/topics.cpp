@@ -91,8 +91,9 @@ Result<> check_partition_capacity(const ClusterView& view, std::size_t added_cou
   if (total_count <= limit) return {};
   return make_error(
       ErrorCode::kInvalidArgument, ErrorCause::kPartitionCount,
-      "partitions={} would bring the cluster to {} partitions; the limit is {}{}{}", partition_count,
-      total_count, limit, describe_final_limit(total_count, kPartitionLimits.max_cluster_count),
+      "partitions={} would bring the cluster to {} partitions; the limit is {}{}{}",
+      partition_count, total_count, limit,
+      describe_final_limit(total_count, kPartitionLimits.max_cluster_count),
       oldest_deleted == nullptr
           ? ""
           : fmt::format(". Deleted topics have {} of them; `vrlog topic delete {} --purge` removes "
@@ -111,11 +112,12 @@ Result<Json> store_topic(ClusterView& view, const TopicDefinition& topic,
   const std::size_t max_count =
       std::max<std::size_t>(old_count, get_partition_limits(view).max_topic_count);
   if (partition_count < min_count || partition_count > max_count) {
-    return make_error(ErrorCode::kInvalidArgument, ErrorCause::kPartitionCount,
-                      "partitions={} is outside [{}, {}]{}", partition_count, min_count, max_count,
-                      partition_count < min_count
-                          ? ""
-                          : describe_final_limit(partition_count, kPartitionLimits.max_topic_count));
+    return make_error(
+        ErrorCode::kInvalidArgument, ErrorCause::kPartitionCount,
+        "partitions={} is outside [{}, {}]{}", partition_count, min_count, max_count,
+        partition_count < min_count
+            ? ""
+            : describe_final_limit(partition_count, kPartitionLimits.max_topic_count));
   }
   MetadataDelta delta{.next_topic_id = std::max(metadata.next_topic_id, topic.id + 1),
                       .topics = {topic}};

@@ -56,10 +56,10 @@ bool LeaderTracker::try_charge_contact(NodeId node) {
   if (is_large && context_.network.is_connected(node, net::Lane::kReplication)) return true;
   const MonotonicTime now = context_.get_time();
   if (now < next_contact_time_) return false;
-  charge_event(next_contact_time_, now,
-               std::max(kContactInterval,
-                        kContactIntervalPerNode * static_cast<std::int64_t>(node_count)),
-               is_large ? kMaxLargeContactBurstCount : kMaxContactBurstCount);
+  charge_event(
+      next_contact_time_, now,
+      std::max(kContactInterval, kContactIntervalPerNode * static_cast<std::int64_t>(node_count)),
+      is_large ? kMaxLargeContactBurstCount : kMaxContactBurstCount);
   return true;
 }
 

@@ -92,8 +92,8 @@ void Session::connect_to(NodeId primary) {
 
 void Session::handle_start(NodeId sender, const SessionStart& start) {
   const auto registration = registrations_.find(sender);
-  if (registration == registrations_.end() ||
-      start.session_id != registration->second.session_id || context_.is_stopped)
+  if (registration == registrations_.end() || start.session_id != registration->second.session_id ||
+      context_.is_stopped)
     return;
   log_info("event=control_session_started primary={}", sender);
   ++context_.statistics.session_count;

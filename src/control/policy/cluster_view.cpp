@@ -209,9 +209,9 @@ std::uint64_t ClusterView::get_stored_size(GroupId group) const {
 }
 
 ClusterView ClusterView::copy_without_groups() {
-  auto omitted = std::tuple(std::exchange(changes_, {}), std::exchange(nodes_, {}),
-                            std::exchange(groups_, {}), std::exchange(groups_by_node_, {}),
-                            std::exchange(primary_loss_times_, {}));
+  auto omitted =
+      std::tuple(std::exchange(changes_, {}), std::exchange(nodes_, {}), std::exchange(groups_, {}),
+                 std::exchange(groups_by_node_, {}), std::exchange(primary_loss_times_, {}));
   ClusterView copy = *this;
   std::tie(changes_, nodes_, groups_, groups_by_node_, primary_loss_times_) = std::move(omitted);
   for (auto& [node, observation] : nodes_) {

@@ -149,7 +149,8 @@ const Assignment* find_displaced_assignment(const ClusterView& view, const Clust
 std::vector<TopicDefinition> merge_topics(const ClusterView& view, const ClusterMetadata& copy,
                                           MetadataVersion merge_version) {
   const ClusterMetadata& metadata = view.get_metadata();
-  std::map<TopicId, std::shared_ptr<const Topic>> all_topics(copy.topics.begin(), copy.topics.end());
+  std::map<TopicId, std::shared_ptr<const Topic>> all_topics(copy.topics.begin(),
+                                                             copy.topics.end());
   all_topics.insert(metadata.topics.begin(), metadata.topics.end());
   std::vector<TopicDefinition> topics;
   for (const auto& [id, either] : all_topics) {

@@ -164,10 +164,10 @@ class Primary {
   std::unique_ptr<io::Timer> broadcast_timer_;
   SendQueue sends_{loop_};
   ViewWorker reader_{loop_, view_};
-  OperationPlanner operations_{
-      loop_, view_, [this](OperationPlanner::Operation operation) {
-        handle_admin(operation.caller, operation.request, std::move(operation.on_reply));
-      }};
+  OperationPlanner operations_{loop_, view_, [this](OperationPlanner::Operation operation) {
+                                 handle_admin(operation.caller, operation.request,
+                                              std::move(operation.on_reply));
+                               }};
   bool is_classifying_ = false;
   PlacementPlanner planner_{
       loop_, view_,

@@ -21,11 +21,14 @@ void SlowState::record_comparison(SlowResource resource, Duration elapsed) {
   verdict_.healthy_duration += elapsed;
   if (is_slow()) {
     if (evidence_ >= kDetectionDelay / 2) verdict_.healthy_duration = {};
-    if (verdict_.healthy_duration >= verdict_.recovery_delay && evidence_ == Duration{}) clear_slow_resource();
+    if (verdict_.healthy_duration >= verdict_.recovery_delay && evidence_ == Duration{})
+      clear_slow_resource();
   } else if (evidence_ == kDetectionDelay) {
     verdict_.resource = resource;
-    if (std::exchange(verdict_.healthy_duration, {}) >= kMaxRecoveryDelay) verdict_.recovery_delay = {};
-    verdict_.recovery_delay = std::clamp(kRecoveryDelayFactor * verdict_.recovery_delay, kMinRecoveryDelay, kMaxRecoveryDelay);
+    if (std::exchange(verdict_.healthy_duration, {}) >= kMaxRecoveryDelay)
+      verdict_.recovery_delay = {};
+    verdict_.recovery_delay = std::clamp(kRecoveryDelayFactor * verdict_.recovery_delay,
+                                         kMinRecoveryDelay, kMaxRecoveryDelay);
   }
 }
 

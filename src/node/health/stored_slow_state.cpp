@@ -7,7 +7,13 @@ namespace {
 constexpr std::uint32_t kRegionIndex = UINT32_MAX;
 constexpr Duration kMaxAge = 30s;
 
-enum WordIndex : std::uint8_t { kSaveTime, kResource, kHealthyDuration, kRecoveryDelay, kWordCount };
+enum WordIndex : std::uint8_t {
+  kSaveTime,
+  kResource,
+  kHealthyDuration,
+  kRecoveryDelay,
+  kWordCount
+};
 
 Duration to_duration(std::uint64_t word) { return Duration(static_cast<Duration::rep>(word)); }
 

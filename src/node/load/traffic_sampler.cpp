@@ -104,26 +104,29 @@ std::optional<LoadReport> TrafficSampler::make_report() const {
 }
 
 void TrafficSampler::collect_topic_usage(Function<void(NodeUsage)> on_done) const {
-  shards_.collect_from_all<TopicSizes>(&measure_topic_sizes, [this, on_done = std::move(on_done)](
-                                              const std::vector<TopicSizes>& shards) mutable {
-    NodeUsage usage{.topic_traffic = {{kOtherTopics, other_total_}},
-                    .topic_sizes = {{kOtherTopics, 0}}};
-    for (const auto& [topic, traffic] : topic_totals_) {
-      if (const std::string* name = find_topic_name(topic)) usage.topic_traffic[*name] = traffic;
-    }
-    TopicSizes sizes;
-    for (const TopicSizes& shard : shards) {
-      for (const auto& [topic, size] : shard) sizes[topic] += size;
-    }
-    std::multimap<std::uint64_t, const std::string*, std::greater<>> names_by_size;
-    for (const auto& [topic, size] : sizes) {
-      if (const std::string* name = find_topic_name(topic)) names_by_size.emplace(size, name);
-    }
-    for (const auto& [size, name] : names_by_size)
-      usage.topic_sizes[usage.topic_sizes.size() > kMaxLabelValueCount ? kOtherTopics : *name] +=
-          size;
-    on_done(std::move(usage));
-  });
+  shards_.collect_from_all<TopicSizes>(
+      &measure_topic_sizes,
+      [this, on_done = std::move(on_done)](const std::vector<TopicSizes>& shards) mutable {
+        NodeUsage usage{.topic_traffic = {{kOtherTopics, other_total_}},
+                        .topic_sizes = {{kOtherTopics, 0}}};
+        for (const auto& [topic, traffic] : topic_totals_) {
+          if (const std::string* name = find_topic_name(topic))
+            usage.topic_traffic[*name] = traffic;
+        }
+        TopicSizes sizes;
+        for (const TopicSizes& shard : shards) {
+          for (const auto& [topic, size] : shard) sizes[topic] += size;
+        }
+        std::multimap<std::uint64_t, const std::string*, std::greater<>> names_by_size;
+        for (const auto& [topic, size] : sizes) {
+          if (const std::string* name = find_topic_name(topic)) names_by_size.emplace(size, name);
+        }
+        for (const auto& [size, name] : names_by_size)
+          usage
+              .topic_sizes[usage.topic_sizes.size() > kMaxLabelValueCount ? kOtherTopics : *name] +=
+              size;
+        on_done(std::move(usage));
+      });
 }
 
 }  // namespace vrlog::node
