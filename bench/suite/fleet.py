@@ -11,6 +11,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import urllib.request
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
@@ -50,6 +51,12 @@ class Fleet:
         self.arguments = arguments
         self.directory = directory
         self.node_ids = range(1, arguments.nodes + 1)
+        # The partition count and the replica count of each topic.
+        self.topics = {name: (arguments.partitions // len(REPLICA_COUNTS), replica_count)
+                       for name, replica_count in REPLICA_COUNTS.items()}
+        if arguments.topic_size:
+            self.topics = {f"three-{index}" if index else "three": (arguments.topic_size, 3)
+                           for index in range(arguments.partitions // arguments.topic_size)}
         self.credentials: Credentials | None = None
         self.admin_options: tuple[str, ...] = ()
         self.client_options: list[str] = []
@@ -65,7 +72,7 @@ class Fleet:
         files = SecurityFiles(self.directory)
         self.admin_options = files.get_admin_options()
         self.client_options = format_flags(files.get_client_flags())
-        files.create_user(self.query_admin, [*REPLICA_COUNTS, "probe"])
+        files.create_user(self.query_admin, [*self.topics, "probe"])
         self.credentials = Credentials(files.ca_file, USER, files.password_file.read_bytes())
 
     def get_pid(self, node_id: int) -> int:
@@ -80,32 +87,33 @@ class Fleet:
 
     def wait_for_status(self, **expected: object) -> None:
         poll_until(lambda: expected.items() <= self.query_admin("cluster", "status").items(),
-                   f"cluster status {expected}", 40)
+                   f"cluster status {expected}")
 
     def wait_until_healthy(self) -> None:
         self.wait_for_status(is_healthy=True)
 
     def create_topics(self) -> None:
-        for name, replica_count in REPLICA_COUNTS.items():
+        for name, (partition_count, replica_count) in self.topics.items():
             self.query_admin("topic", "create", name, "--replicas", replica_count,
-                             "--partitions", self.arguments.partitions // len(REPLICA_COUNTS))
+                             "--partitions", partition_count)
         self.wait_until_healthy()
 
     def list_partitions(self) -> list[Any]:
-        return [partition for name in REPLICA_COUNTS
+        return [partition for name in self.topics
                 for partition in self.query_admin("topic", "describe", name)["partitions"]]
 
     def run_under_load(self, name: str, action: Callable[[], None], excluded_node: int = 0) -> None:
         """Fails if the history has a violation. Omits the latency of excluded_node's partitions."""
         partitions = ",".join(
-            str(partition["partition"]) for partition in self.list_partitions()
-            if partition["topic"] == "three" and excluded_node not in partition["replicas"])
+            str(partition["partition"])
+            for partition in self.query_admin("topic", "describe", "three")["partitions"]
+            if excluded_node not in partition["replicas"])
         log_path = self.directory / "load.log"
         command = [self.arguments.vrlog_bench, "run", "--bootstrap", self.format_address(0),
                    *self.client_options, "--json", "--metadata-max-age=5m", "--warmup=2s",
                    "--topic=three", f"--rate={self.arguments.rate}", "--duration=0s",
                    f"--report-partitions={partitions}",
-                   f"--producers={self.arguments.partitions // 2}", "--partitions-per-producer=1"]
+                   f"--producers={self.topics['three'][0]}", "--partitions-per-producer=1"]
         with log_path.open("w") as log, subprocess.Popen(command, stdout=subprocess.PIPE,
                                                          stderr=log) as load:
             try:
@@ -213,6 +221,14 @@ def measure_roll(fleet: Fleet, has_burst: bool) -> None:
     fleet.wait_until_healthy()
 
 
+def scrape_control_primary(fleet: Fleet) -> None:
+    host, port = fleet.get_address(fleet.query_admin("cluster", "status")["control_primary"], 2)
+    for _ in range(IDLE_SECONDS):
+        with urllib.request.urlopen(f"http://{host}:{port}/metrics") as response:
+            response.read()
+        time.sleep(1)
+
+
 async def measure_leader_change(fleet: Fleet) -> None:
     replicas = fleet.node_ids[-4:-1]
     fleet.query_admin("topic", "create", "probe")
@@ -305,6 +321,8 @@ STEPS: dict[str, Callable[[Fleet], None]] = {
     "idle": measure_idle_nodes,
     "placement": measure_placement,
     "steady": lambda fleet: fleet.run_under_load("no event", lambda: time.sleep(IDLE_SECONDS)),
+    "scrape": lambda fleet: fleet.run_under_load("scrapes of the control primary",
+                                                 lambda: scrape_control_primary(fleet)),
     "failover": run_control_failover,
     "burst": lambda fleet: fleet.run_under_load("the burst of clients",
                                                 lambda: measure_client_burst(fleet)),
@@ -322,7 +340,7 @@ def measure_fleet(fleet: Fleet) -> None:
     print(f"| {arguments.nodes} nodes, {arguments.partitions} partitions | |\n|---|---|")
     print_figure("`dev up`, s", measure_seconds(lambda: fleet.run_dev(
         "up", "--nodes", arguments.nodes, "--racks", arguments.racks,
-        "--base-port", arguments.base_port, "--set=profile=small",
+        "--base-port", arguments.base_port, f"--set=profile={arguments.profile}",
         *["--secure"] * arguments.secure)))
     if arguments.secure:
         fleet.create_user()
@@ -341,10 +359,16 @@ def main() -> None:
     for name in ("vrlog", "vrlog-bench"):
         parser.add_argument(f"--{name}", type=Path, default=BUILD_DIRECTORY / "release" / name)
     parser.add_argument("--data-directory", type=Path, default=BUILD_DIRECTORY)
+    parser.add_argument("--topic-size", type=int,
+                        help="partitions of each topic, with 3 replicas; default: two topics")
+    parser.add_argument("--profile", default="small", help="default: small")
     parser.add_argument("--rolled-racks", type=int, help="default: all racks")
     parser.add_argument("--secure", action="store_true", help="use TLS and SCRAM")
-    parser.add_argument("--steps", nargs="+", choices=STEPS, default=list(STEPS))
+    parser.add_argument("--steps", nargs="+", choices=STEPS,
+                        default=[name for name in STEPS if name != "scrape"])
     arguments = parser.parse_args()
+    if arguments.secure and "scrape" in arguments.steps:
+        parser.error("the step scrape does not support --secure")
     multiprocessing.set_forkserver_preload(["suite.fleet"])
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with tempfile.TemporaryDirectory(prefix="fleet-", dir=arguments.data_directory) as directory:

@@ -27,7 +27,11 @@ bool LeaderTable::merge_leader(const LeaderInfo& leader) {
   if (bucket.changes.size() >= std::min(kMaxChangeCount, bucket.leaders.size() + 1))
     bucket.changes.erase(bucket.changes.begin());
   bucket.changes.push_back({digests_[index], leader.group});
-  if (known != nullptr) toggle_digest(*known);
+  if (known != nullptr) {
+    toggle_digest(*known);
+  } else {
+    ++size_;
+  }
   toggle_digest(leader);
   bucket.leaders.set_value(leader.group, leader);
   topics_.insert(leader.group.topic);
@@ -44,6 +48,7 @@ void LeaderTable::remove_deleted_topics(const ClusterMetadata& metadata) {
         toggle_digest(entry->second);
         bucket.leaders.erase(GroupId{entry->first});
         bucket.changes.clear();
+        --size_;
       }
     }
     return true;

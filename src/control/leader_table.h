@@ -19,6 +19,7 @@ class LeaderTable {
 
   // The result is valid until the next change.
   const LeaderInfo* find_leader(GroupId group) const;
+  std::size_t get_size() const { return size_; }
   const std::vector<std::uint64_t>& get_digests() const { return digests_; }
   // Returns the entries that a table with other_digests may lack: of a bucket that recently had its
   // digest only those that have changed since, and of another one all. It stops after the bucket
@@ -46,6 +47,7 @@ class LeaderTable {
   std::vector<Bucket> buckets_ = std::vector<Bucket>(kBucketCount);
   std::vector<std::uint64_t> digests_ = std::vector<std::uint64_t>(kBucketCount);
   absl::btree_set<TopicId> topics_;
+  std::size_t size_ = 0;
 };
 
 }  // namespace vrlog::control

@@ -276,6 +276,38 @@ TEST(SlowNode, IntermittentFailureDoesNotFlap) {
   EXPECT_EQ(cluster.count_view_changes() - initial_count, 3 * 3);
 }
 
+TEST(SlowNode, NextProcessKeepsTheVerdict) {
+  SlowNodeCluster cluster;
+  cluster.inject_failure(kDelayedLink, {2});
+  cluster.world.run_for(3s);
+  ASSERT_EQ(cluster.list_slow_nodes(), Nodes{2});
+  const auto count_peer_view_changes = [&] {
+    return cluster.get_statistics(1).shards.front().replicas.counters.view_change_count;
+  };
+  const std::uint64_t initial_count = count_peer_view_changes();
+  cluster.get_node(2).start_process();
+  cluster.world.run_for(15s);
+  EXPECT_EQ(cluster.list_slow_nodes(), Nodes{2});
+  EXPECT_EQ(count_peer_view_changes(), initial_count);
+  cluster.end_failure(2);
+  cluster.world.run_for(14s);
+  EXPECT_EQ(cluster.count_primaries(2), 1);
+}
+
+TEST(SlowNode, DrainHandsOverToSlowMembers) {
+  SlowNodeCluster cluster(5);
+  cluster.call_admin(1, "topic.create", {{"name", "all"}, {"replicas", 5}});
+  cluster.call_admin(1, "topic.create", {{"name", "shared"}, {"assignments", {{3, 4, 5}}}});
+  cluster.wait_until_healthy();
+  cluster.inject_failure(kSlowDisk, {4, 5});
+  cluster.run_load(5s);
+  ASSERT_EQ(cluster.list_slow_nodes(), (Nodes{4, 5}));
+  ASSERT_EQ(cluster.find_replica(3, "shared").at("role"), "primary");
+  cluster.poll_admin(1, "node.drain", {{"node_id", 3}});
+  cluster.expect_no_view_change({}, 5s);
+  EXPECT_EQ(cluster.count_primaries(3), 0);
+}
+
 TEST(SlowNode, RevertEndsSlowState) {
   SlowNodeCluster cluster;
   cluster.inject_failure(kDelayedLink, {2});

@@ -100,7 +100,12 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
   void refresh_leader(GroupId group) override {
     // An ordinary control failover ends sooner, and must not make all nodes ask each other.
     const Duration delay = 2ms * std::ssize(cache_.get_latest().nodes);
-    if (context_.is_stopped || session_.get_outage_duration() > delay)
+    // Each answer has all groups that its sender leads.
+    const Duration size_delay =
+        std::min<Duration>(50us * static_cast<std::int64_t>(leaders_.get_table().get_size()),
+                           context_.options.control.session_timeout);
+    if (context_.is_stopped || (session_.get_outage_duration() > delay &&
+                                context_.get_time() >= session_.get_end_time() + size_delay))
       leaders_.look_up_leader(group);
   }
 

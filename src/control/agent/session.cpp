@@ -288,8 +288,10 @@ void Session::schedule_heartbeat() {
 }
 
 void Session::abandon_target() {
-  if (std::exchange(is_established_, false))
+  if (std::exchange(is_established_, false)) {
     log_info("event=control_session_ended primary={}", target_);
+    end_time_ = context_.get_time();
+  }
   target_ = {};
   publish_down_nodes({});
   // Hints can be stale and form a cycle, so only the first few are followed at once.

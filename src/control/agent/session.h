@@ -19,6 +19,8 @@ class Session {
   NodeId get_primary() const { return is_established_ ? target_ : NodeId{}; }
   // Returns how long there has been no session.
   Duration get_outage_duration() const;
+  // Returns when the last session ended, or else the start of the process.
+  MonotonicTime get_end_time() const { return end_time_; }
   // Returns whether a control primary has confirmed the node's metadata within session_timeout.
   bool is_recently_confirmed() const { return context_.get_time() < confirmation_end_time_; }
   // Returns why a control primary last deferred the registration, or an empty string.
@@ -83,6 +85,7 @@ class Session {
   MonotonicTime backlog_end_time_;
   MonotonicTime confirmation_end_time_ = MonotonicTime::min();
   MonotonicTime last_update_time_;
+  MonotonicTime end_time_ = last_update_time_;
   MonotonicTime last_heartbeat_time_;
   std::set<NodeId> down_nodes_;
   std::set<NodeId> slow_nodes_;

@@ -47,5 +47,28 @@ TEST_F(Metadata, SharesABuildOnlyWithinItsGeneration) {
   EXPECT_EQ(chunk_counts, (std::vector<std::size_t>{1, 1, 2, 2}));
 }
 
+// Bug 415.
+TEST_F(Metadata, RequestsOfManyGenerationsShareTheNextBuild) {
+  BodyCache cache(loop, backend);
+  std::size_t build_count = 0;
+  std::size_t answer_count = 0;
+  const auto start_build = [&] {
+    ++build_count;
+    return [&, generation = backend.generation, step_count = 0]() mutable {
+      return ++step_count == 3 ? std::optional(BodyCache::Chunks(generation)) : std::nullopt;
+    };
+  };
+  for (int index = 0; index < 40; ++index) {
+    cache.request_body("key", start_build,
+                       [&, generation = ++backend.generation](const BodyCache::Chunks& body) {
+                         EXPECT_GE(body.size(), generation);
+                         ++answer_count;
+                       });
+  }
+  world.run_for(10ms);
+  EXPECT_EQ(answer_count, 40);
+  EXPECT_EQ(build_count, 2);
+}
+
 }  // namespace
 }  // namespace vrlog::kafka
