@@ -60,6 +60,7 @@ Result<std::unique_ptr<HostedReplica>> HostedReplica::open_replica(
                                .host = *hosted,
                                .segment_directory = context.store.get_segment_directory(group),
                                .segment_cache = context.segment_cache,
+                               .clock = context.running_clock,
                                .has_segments = has_segments,
                                .checkpoint = checkpoint}));
   if (vsr::RecordStore* records = hosted->machine_->get_record_store()) {
@@ -356,6 +357,7 @@ void HostedReplica::checkpoint_loaded_snapshot(ReplicaSnapshot snapshot) {
 
 void HostedReplica::handle_tick(MonotonicTime now) {
   if (is_closed()) return;
+  liveness_generation_ = context_.liveness_generation;
   replica_.handle_tick(now);
   advance_replica();
 }
@@ -400,6 +402,21 @@ bool HostedReplica::deactivate_replica() {
   return !is_active_;
 }
 
+Duration HostedReplica::get_idle_duration(MonotonicTime now) const {
+  const bool is_primary = replica_.get_role() == vsr::Role::kPrimary;
+  // A node whose only copy is unusable sends nothing, and waits for the primary's heartbeats.
+  const auto is_live = [this](NodeId node) {
+    return !context_.owner.has_node_failed(node) ||
+           context_.network.is_connected(node, net::Lane::kReplication);
+  };
+  if (is_primary != is_leading() || has_refused_proposal_ || state_repair_.is_pending() ||
+      replica_.has_failed_peer(is_live) || replica_.is_loss_confirmed()) {
+    return Duration::zero();
+  }
+  return std::min(checkpointer_.get_idle_duration(now),
+                  is_primary ? machine_->get_idle_duration() : Duration::max());
+}
+
 void HostedReplica::schedule_advance() {
   activate_replica();
   advance_call_.schedule_call();
@@ -418,6 +435,9 @@ void HostedReplica::update_witness() {
 }
 
 void HostedReplica::advance_replica() {
+  // A request or a peer's message does not wait for the sweep that reports a failed node.
+  if (liveness_generation_ != context_.liveness_generation && !is_closed())
+    return handle_tick(get_time());
   if (replica_.get_fork() && !is_closed()) {
     if (!is_installing()) transfer_.reset();
     fork_monitor_->store_fork();
