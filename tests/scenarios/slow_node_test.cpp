@@ -300,7 +300,8 @@ TEST(SlowNode, DrainHandsOverToSlowMembers) {
   cluster.call_admin(1, "topic.create", {{"name", "shared"}, {"assignments", {{3, 4, 5}}}});
   cluster.wait_until_healthy();
   cluster.inject_failure(kSlowDisk, {4, 5});
-  cluster.run_load(5s);
+  // Partitions with a majority on those disks cannot follow this load.
+  cluster.run_load(5s, 5s);
   ASSERT_EQ(cluster.list_slow_nodes(), (Nodes{4, 5}));
   ASSERT_EQ(cluster.find_replica(3, "shared").at("role"), "primary");
   cluster.poll_admin(1, "node.drain", {{"node_id", 3}});

@@ -8,7 +8,7 @@ namespace {
 // For all peers together in one heartbeat interval. It takes 8 ms at 100 Mbit/s.
 constexpr std::size_t kPaddingSize = 96 << 10;
 // A control primary that makes this many changes in kChangeWindow counts as loaded.
-constexpr std::uint64_t kMinLoadedChangeCount = 10;
+constexpr std::uint64_t kMinLoadedChangeCount = 5;
 constexpr Duration kChangeWindow = 2s;
 
 }  // namespace
