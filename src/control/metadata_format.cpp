@@ -30,8 +30,13 @@ void clear_newer_fields(MetadataDelta& snapshot, FormatVersion version) {
 std::string find_topic_revert_blocker(const Topic& topic, FormatVersion version) {
   if (!has_feature(version, Feature::kPartitionLimits) &&
       topic.partitions.size() > kLegacyPartitionLimits.max_topic_count) {
-    return fmt::format("topic {:?} with more than {} partitions; delete it", topic.name,
+    return fmt::format("topic {:?} with more than {} partitions; delete and purge it", topic.name,
                        kLegacyPartitionLimits.max_topic_count);
+  }
+  if (const std::optional<std::string> name = find_compaction_setting(topic.settings);
+      name && !has_feature(version, Feature::kCompaction)) {
+    return fmt::format("{} of topic {:?}; {}", *name, topic.name,
+                       topic.config.deletion ? "purge the topic" : "restore the default");
   }
   if (!has_feature(version, Feature::kMirrorTargets) && topic.config.is_mirror_target)
     return fmt::format("the mirror target {:?}; promote or delete it", topic.name);
@@ -70,7 +75,10 @@ std::string find_metadata_revert_blocker(const ClusterMetadata& metadata, Format
     }
   }
   for (const auto& [id, topic] : metadata.topics) {
-    if (topic->config.deletion) continue;
+    // Release 1.5.0 would restore a deleted compacted topic, and then apply retention to it.
+    if (topic->config.deletion &&
+        (topic->config.deletion->is_purged() || !topic->config.has_compact_policy))
+      continue;
     if (std::string blocker = find_topic_revert_blocker(*topic, version); !blocker.empty())
       return blocker;
   }
