@@ -4,7 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/log.h"
-#include "control/policy/permits.h"
+#include "control/options.h"
 #include "node/assignment/lost_epochs.h"
 
 namespace vrlog::node {
@@ -54,6 +54,19 @@ std::size_t count_members(const std::vector<vsr::ReplicaProgress>& progress,
       progress, [&](const vsr::ReplicaProgress& peer) { return peer.is_voting && peer.*flag; });
 }
 
+// Returns a control node that the roll has passed, if primary is about to be upgraded.
+const control::NodeInfo* find_upgraded_successor(const control::ClusterMetadata& metadata,
+                                                 NodeId primary) {
+  const control::NodeInfo* info = metadata.find_node(primary);
+  if (info == nullptr || !info->permit || info->permit->process_id != info->process_id)
+    return nullptr;
+  for (const NodeId node : metadata.find_assignment(kControlGroup)->target_nodes) {
+    const control::NodeInfo* other = metadata.find_node(node);
+    if (!other->permit && other->build_id == info->permit->target_build_id) return other;
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 void PrimaryReconciler::reconcile_group(const control::ClusterMetadata& metadata,
@@ -79,11 +92,18 @@ void PrimaryReconciler::reconcile_group(const control::ClusterMetadata& metadata
   }
   rewrite_sole_state();
   reconcile_format(metadata.find_topic(group.topic)->format_version);
+  hand_over_to_fallback(metadata, progress);
   // Every node registers again after a change of the control primary.
+  const control::NodeSummary& summary = metadata.node_summary;
+  if (group == kControlGroup && metadata.nodes.size() >= control::kMinLargeClusterSize &&
+      (!summary.permit_holders.empty() || summary.settled_builds.size() > 1)) {
+    return reconcile_primary(find_upgraded_successor(metadata, options_.node_id), progress, {},
+                             now);
+  }
   // With thousands of groups to report, that must not coincide with a step of a roll.
   constexpr std::size_t kMinLargeReplicaCount = 2000;
   if (group == kControlGroup && context_.replica_count >= kMinLargeReplicaCount &&
-      !control::list_permit_holders(metadata).empty()) {
+      !summary.permit_holders.empty()) {
     return reconcile_primary(nullptr, progress, {}, now);
   }
   const Duration step_duration = replica::get_time_per_replica(context_.replica_count) *
@@ -319,6 +339,23 @@ void PrimaryReconciler::propose_due_digest(const Progress& progress, MonotonicTi
   replica_.send_event([&](vsr::Replica& replica, MonotonicTime time) {
     digest_op_ = replica.propose_entry(format::EntryKind::kDigest, {}, 0, time).op;
   });
+}
+
+// The protocol hands over only to a member that is willing to lead. A node that is about to restart
+// also settles for a slow one, which holds no permit and so does not hand the group back.
+void PrimaryReconciler::hand_over_to_fallback(const control::ClusterMetadata& metadata,
+                                              const Progress& progress) {
+  const control::NodeInfo* local = metadata.find_node(options_.node_id);
+  if (local == nullptr || !local->permit ||
+      count_members(progress, &vsr::ReplicaProgress::is_willing_to_lead) > 0)
+    return;
+  for (const vsr::ReplicaProgress& peer : progress) {
+    const control::NodeInfo* node = metadata.find_node(peer.identity.node);
+    if (!peer.is_voting || !peer.is_caught_up || node == nullptr || node->permit) continue;
+    replica_.send_event([&](vsr::Replica& protocol, MonotonicTime now) {
+      protocol.start_handover(node->id, now, vsr::Candidacy::kFallback);
+    });
+  }
 }
 
 void PrimaryReconciler::reconcile_primary(const control::NodeInfo* preferred,

@@ -8,23 +8,25 @@ namespace {
 // For all peers together in one heartbeat interval. It takes 8 ms at 100 Mbit/s.
 constexpr std::size_t kPaddingSize = 96 << 10;
 // A control primary that makes this many changes in kChangeWindow counts as loaded.
-constexpr std::uint64_t kMinLoadedChangeCount = 10;
+constexpr std::uint64_t kMinLoadedChangeCount = 5;
 constexpr Duration kChangeWindow = 2s;
 
 }  // namespace
 
 HealthMonitor::HealthMonitor(const NodeOptions& options, net::ProcessId process_id,
                              const ShardSet& all_shards, const control::Agent& agent,
-                             Task on_change)
+                             StoredSlowState stored_state, Task on_change)
     : options_(options),
       process_id_(process_id),
       shards_(all_shards),
       agent_(agent),
-      on_change_(std::move(on_change)) {}
+      on_change_(std::move(on_change)),
+      stored_state_(std::move(stored_state)) {}
 
 void HealthMonitor::handle_tick(const net::PeerSender& sender) {
   const MonotonicTime now = shards_.loop.get_monotonic_time();
   meter_.record_tick(now);
+  if (tick_count_ == 0 && is_slow()) on_change_();
   if (++tick_count_ * options_.tick_interval % options_.heartbeat_interval >=
       options_.tick_interval)
     return;
@@ -32,6 +34,7 @@ void HealthMonitor::handle_tick(const net::PeerSender& sender) {
   HealthReport report = meter_.make_report(now);
   report.slow_resource = state_.get_slow_resource();
   update_state(report, now);
+  stored_state_.save_state(state_, now);
   report.slow_resource = state_.get_slow_resource();
   publish_congested_peers();
   if (sender.format_level < HealthReport::kFirstVersion) return;
@@ -72,9 +75,7 @@ bool HealthMonitor::may_be_slow(MonotonicTime now) const {
   if (!is_within_minority(options_.node_id, is_slow(), slow_peers, std::ssize(peers_) + 1))
     return false;
   if (agent_.get_slow_nodes().empty()) return true;
-  const auto node_count = std::ranges::count_if(agent_.get_metadata()->nodes, [](const auto& node) {
-    return node.second->state != control::NodeState::kDecommissioned;
-  });
+  const auto node_count = static_cast<std::int64_t>(agent_.get_metadata()->node_summary.node_count);
   return is_within_minority(options_.node_id, is_slow(), agent_.get_slow_nodes(), node_count);
 }
 
