@@ -64,7 +64,7 @@ Result<> RecordBatch::write_copies() const {
   return {};
 }
 
-Result<ChangeTimes> RecordBatch::read_change_times() const {
+Result<ChangeTimes> read_change_times(const RecordFiles& files) {
   ChangeTimes times{};
   for (std::size_t copy = 0; copy < files.size(); ++copy)
     times[copy] = TRY(files[copy]->get_times());
@@ -172,16 +172,29 @@ OpenedSlot RecordTable::choose_copy(const SlotCopies& copies, std::uint32_t inde
     hit_probe<"storage.record_has_no_pair">();
     return {.unconfirmed_content = newest->slot.content, .version = newest->envelope.version};
   }
+  // A single successor may be what damage has left of a completed round. If its round was torn
+  // instead, opening it only completes that.
+  if (newest->slot.sequence > chosen->slot.sequence) {
+    hit_probe<"storage.record_successor_opened">();
+    chosen = newest;
+  }
   std::copy_n(chosen->bytes.data(), kSlotSize, get_slot_bytes(index).data());
   stamps_[index] = {chosen->slot.sequence, chosen->envelope.checksum};
+  mark_copies_for_repair(copies, chosen->envelope.checksum, index);
+  return {.content = chosen->slot.content, .version = chosen->envelope.version};
+}
+
+void RecordTable::mark_copies_for_repair(const SlotCopies& copies, Checksum chosen,
+                                         std::uint32_t index) {
   for (std::size_t copy = 0; copy < kCopyCount; ++copy) {
     if (!copies[copy]) {
       damaged_blocks_[copy].insert(index / kSlotsPerBlock);
-    } else if (copies[copy]->envelope.checksum != chosen->envelope.checksum) {
-      outvoted_blocks_[copy].insert(index / kSlotsPerBlock);
+    } else if (const Checksum checksum = copies[copy]->envelope.checksum; checksum != chosen) {
+      const std::optional<SlotCopy>& partner = copies[copy ^ 1U];
+      const bool is_split = !partner || partner->envelope.checksum != checksum;
+      (is_split ? split_blocks_ : outvoted_blocks_)[copy].insert(index / kSlotsPerBlock);
     }
   }
-  return {.content = chosen->slot.content, .version = chosen->envelope.version};
 }
 
 std::size_t RecordTable::count_damaged_copies() const {
@@ -192,7 +205,7 @@ void RecordTable::discard_slots_from(std::uint32_t slot_count) {
   max_file_size_ = slot_count * kSlotSize;
   image_.resize(max_file_size_);
   stamps_.resize(slot_count);
-  for (auto* blocks_by_copy : {&damaged_blocks_, &outvoted_blocks_}) {
+  for (auto* blocks_by_copy : {&damaged_blocks_, &split_blocks_, &outvoted_blocks_}) {
     for (std::set<std::uint32_t>& blocks : *blocks_by_copy) {
       blocks.erase(blocks.lower_bound(slot_count / kSlotsPerBlock), blocks.end());
     }
@@ -207,8 +220,8 @@ Result<> RecordTable::repair_copies(io::Disk& disk) {
     // The previous process may have ended between a write and its cache flush.
     TRY(files_.back()->sync_data());
   }
-  // Damaged copies come first. Once all four are valid, a torn repair still leaves an equal pair.
-  for (auto* blocks_by_copy : {&damaged_blocks_, &outvoted_blocks_}) {
+  // The pair that was in flight comes first. After it, a torn repair still leaves two equal copies.
+  for (auto* blocks_by_copy : {&damaged_blocks_, &split_blocks_, &outvoted_blocks_}) {
     for (std::size_t copy = 0; copy < kCopyCount; ++copy) {
       const std::set<std::uint32_t> blocks = std::exchange((*blocks_by_copy)[copy], {});
       if (blocks.empty()) continue;
@@ -256,13 +269,26 @@ void RecordTable::convert_slots(std::uint32_t slot_count, FormatVersion version)
 }
 
 RecordBatch RecordTable::take_batch() {
+  CHECK(!has_stale_pair(), "table={} stale_block_count={}", prefix_, stale_blocks_.size());
+  return {.files = files_, .ranges = copy_ranges(encode_staged_slots())};
+}
+
+RecordBatch RecordTable::take_round(bool should_take_batch) {
+  std::set<std::uint32_t> blocks = std::exchange(stale_blocks_, {});
+  if (should_take_batch) stale_blocks_ = encode_staged_slots();
+  blocks.insert(stale_blocks_.begin(), stale_blocks_.end());
+  const std::size_t copy = std::exchange(next_copy_, kPairSize - next_copy_);
+  return {.files = {files_[copy], files_[copy + 1]}, .ranges = copy_ranges(blocks)};
+}
+
+std::set<std::uint32_t> RecordTable::encode_staged_slots() {
   last_batch_slots_.clear();
   for (const auto& [index, staged] : staged_) last_batch_slots_.push_back(index);
-  return encode_batch(std::exchange(staged_, {}));
+  return encode_slots(std::exchange(staged_, {}));
 }
 
 void RecordTable::finish_batch(const ChangeTimes& change_times) {
-  for (const std::uint32_t index : last_batch_slots_)
+  for (const std::uint32_t index : std::exchange(last_batch_slots_, {}))
     witness_.record_slot_completion(index, stamps_[index]);
   if (!is_growing_) witness_.record_change_times(change_times);
 }
@@ -275,10 +301,10 @@ RecordBatch RecordTable::make_free_slots(std::uint32_t first_index, std::uint32_
   for (std::uint32_t index = first_index; index < slot_count; ++index) {
     slots.emplace(index, StagedSlot{FreeSlot{}, version});
   }
-  return encode_batch(std::move(slots));
+  return {.files = files_, .ranges = copy_ranges(encode_slots(std::move(slots)))};
 }
 
-RecordBatch RecordTable::encode_batch(std::map<std::uint32_t, StagedSlot> slots) {
+std::set<std::uint32_t> RecordTable::encode_slots(std::map<std::uint32_t, StagedSlot> slots) {
   if (!slots.empty()) witness_.record_batch_start(++sequence_);
   std::set<std::uint32_t> blocks;
   for (auto& [index, staged] : slots) {
@@ -292,7 +318,7 @@ RecordBatch RecordTable::encode_batch(std::map<std::uint32_t, StagedSlot> slots)
     stamps_[index] = {sequence_, format::parse_envelope(frame).value().checksum};
     blocks.insert(index / kSlotsPerBlock);
   }
-  return {.files = files_, .ranges = copy_ranges(blocks)};
+  return blocks;
 }
 
 std::vector<RecordBatch::Range> RecordTable::copy_ranges(

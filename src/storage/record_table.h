@@ -11,23 +11,26 @@ namespace vrlog::storage {
 
 inline constexpr std::size_t kSlotSize = 512;
 inline constexpr std::uint32_t kSlotsPerBlock = io::kBlockSize / kSlotSize;
+// Copies 0 and 1 are one pair, and copies 2 and 3 the other.
+inline constexpr std::size_t kPairSize = 2;
 
-// The same ranges, to be written to each copy in turn.
+using RecordFiles = std::vector<std::shared_ptr<io::File>>;
+
+// Blocks.
+Result<ChangeTimes> read_change_times(const RecordFiles& files);
+
+// The same ranges, to be written to each of files.
 struct RecordBatch {
   struct Range {
     std::uint64_t position = 0;
     Buffer bytes;
   };
 
-  std::vector<std::shared_ptr<io::File>> files;
+  RecordFiles files;
   std::vector<Range> ranges;
-  // Where RecordWriter continues after a failure.
-  std::size_t written_copy_count = 0;
 
   // Blocks. A crash leaves at most one copy torn.
   Result<> write_copies() const;
-  // Blocks.
-  Result<ChangeTimes> read_change_times() const;
 };
 
 // Compares each copy of a table with its image, and rewrites the blocks that differ.
@@ -47,7 +50,7 @@ struct TableScrub {
 };
 
 struct OpenedSlot {
-  // The content with the highest sequence that two copies agree on.
+  // The content with the highest sequence that two copies agree on, or its direct successor.
   std::optional<SlotContent> content;
   // Without such a pair: the newest valid copy, which may be out of date.
   std::optional<SlotContent> unconfirmed_content;
@@ -55,8 +58,9 @@ struct OpenedSlot {
 };
 
 // An array of 512-byte records, stored in four prewritten files: <prefix>-0 to <prefix>-3. One
-// batch changes any number of slots with four writes. Each slot changes atomically; a batch does
-// not. This class holds the image in memory and blocks; RecordWriter drives it from an event loop.
+// batch changes any number of slots. Each slot changes atomically; a batch does not. A round writes
+// both copies of one pair at once, while the other pair holds every earlier batch. This class holds
+// the image in memory and blocks; RecordWriter drives it from an event loop.
 class RecordTable {
  public:
   RecordTable(std::string prefix, std::uint64_t table_id, ShardWitness witness = {})
@@ -81,21 +85,27 @@ class RecordTable {
   // Stages each slot below slot_count that has another version and belongs to no replica's state.
   void convert_slots(std::uint32_t slot_count, FormatVersion version);
   bool has_staged_slots() const { return !staged_.empty(); }
+  // Returns the staged slots, for all copies in turn. It requires that no pair is stale.
   RecordBatch take_batch();
+  // Returns the writes of the next round: what its pair lacks, and optionally the staged slots.
+  RecordBatch take_round(bool should_take_batch);
+  // The last round took a batch, which the other pair lacks.
+  bool has_stale_pair() const { return !stale_blocks_.empty(); }
   // Returns a batch of only the free slots [first_index, slot_count), which start at a block.
   RecordBatch make_free_slots(std::uint32_t first_index, std::uint32_t slot_count,
                               FormatVersion version);
-  // Report that the result of take_batch or make_free_slots is durable.
+  // Report that the result of take_round or make_free_slots is durable.
   void finish_batch(const ChangeTimes& change_times);
   void finish_growth() { is_growing_ = false; }
 
+  const RecordFiles& get_files() const { return files_; }
   ShardWitness& get_witness() { return witness_; }
   // Of the content that each slot was opened with, or has in its last batch.
   const std::vector<SlotStamp>& get_stamps() const { return stamps_; }
   // Blocks. A missing copy has the time -1.
   Result<ChangeTimes> read_change_times(io::Disk& disk) const;
 
-  // No batch may be written from start_scrub until finish_scrub.
+  // No pair may be stale, and no round may start until finish_scrub.
   TableScrub start_scrub(std::uint32_t slot_count) const;
   void finish_scrub(const TableScrub& scrub);
 
@@ -117,7 +127,10 @@ class RecordTable {
   Result<> check_slot_is_lost(const SlotCopies& copies, std::uint32_t index,
                               const ReadErrors& errors) const;
   OpenedSlot choose_copy(const SlotCopies& copies, std::uint32_t index);
-  RecordBatch encode_batch(std::map<std::uint32_t, StagedSlot> slots);
+  void mark_copies_for_repair(const SlotCopies& copies, Checksum chosen, std::uint32_t index);
+  // Both return the blocks that they have changed.
+  std::set<std::uint32_t> encode_staged_slots();
+  std::set<std::uint32_t> encode_slots(std::map<std::uint32_t, StagedSlot> slots);
   std::vector<RecordBatch::Range> copy_ranges(const std::set<std::uint32_t>& blocks) const;
   MutableBytes get_slot_bytes(std::uint32_t index);
 
@@ -132,8 +145,14 @@ class RecordTable {
   // repair_copies truncates a longer file.
   std::uint64_t max_file_size_ = UINT64_MAX;
   std::map<std::uint32_t, StagedSlot> staged_;
-  std::vector<std::shared_ptr<io::File>> files_;
+  RecordFiles files_;
+  // The first copy of the pair that the next round writes, and the blocks that this pair lacks.
+  std::size_t next_copy_ = 0;
+  std::set<std::uint32_t> stale_blocks_;
+  // The blocks of each copy that repair_copies rewrites, in this order. An outvoted copy is split
+  // if it differs from the other of its pair.
   std::array<std::set<std::uint32_t>, kCopyCount> damaged_blocks_;
+  std::array<std::set<std::uint32_t>, kCopyCount> split_blocks_;
   std::array<std::set<std::uint32_t>, kCopyCount> outvoted_blocks_;
 };
 

@@ -1,13 +1,50 @@
 #include "storage/record_writer.h"
 
+#include <atomic>
+
 #include "base/log.h"
+#include "base/probe.h"
 
 namespace vrlog::storage {
 namespace {
 
 constexpr Duration kMaxBatchDelay = 2ms;
+// It exceeds the time between the two writes of a view change on a local disk.
+constexpr Duration kMaxCatchUpDelay = 2ms;
+constexpr std::size_t kMaxJobCountPerCopy = 4;
+
+// Returns parts of batch that each write some of its ranges to one copy.
+std::vector<RecordBatch> split_batch(const RecordBatch& batch) {
+  const std::size_t job_count = std::min(batch.ranges.size(), kMaxJobCountPerCopy);
+  std::vector<RecordBatch> parts;
+  for (const std::shared_ptr<io::File>& file : batch.files) {
+    for (std::size_t first = 0; first < job_count; ++first) {
+      RecordBatch& part = parts.emplace_back(RecordBatch{.files = {file}});
+      for (std::size_t index = first; index < batch.ranges.size(); index += job_count)
+        part.ranges.push_back(batch.ranges[index]);
+    }
+  }
+  return parts;
+}
 
 }  // namespace
+
+// What the concurrent disk jobs of one round share.
+struct RecordWriter::RoundJobs {
+  std::vector<RecordBatch> parts;
+  RecordFiles files;
+  std::atomic<std::size_t> written_part_count = 0;
+  // The job that writes the last part sets it.
+  ChangeTimes change_times{};
+  // Only the event loop uses it.
+  std::size_t completed_part_count = 0;
+
+  Result<> write_part(std::size_t index) {
+    TRY(parts[index].write_copies());
+    if (++written_part_count == parts.size()) change_times = TRY(read_change_times(files));
+    return {};
+  }
+};
 
 RecordWriter::RecordWriter(io::EventLoop& loop, std::shared_ptr<RecordTable> table,
                            StorageStatistics& statistics, Function<void(const Error&)> on_error)
@@ -17,13 +54,21 @@ RecordWriter::RecordWriter(io::EventLoop& loop, std::shared_ptr<RecordTable> tab
       on_error_(std::move(on_error)),
       durable_sequence_(table_->get_sequence()),
       delay_timer_(loop.create_timer([this] { end_delay(); })),
-      queue_(loop.create_disk_queue(io::DiskPriority::kAgreement)) {}
+      catch_up_timer_(loop.create_timer([this] {
+        is_catch_up_deferred_ = false;
+        schedule_round();
+      })) {
+  while (queues_.size() < kPairSize * kMaxJobCountPerCopy)
+    queues_.push_back(loop.create_disk_queue(io::DiskPriority::kAgreement));
+}
 
 void RecordWriter::write_slot(std::uint32_t index, SlotContent content, FormatVersion version,
-                              Task on_durable) {
+                              Task on_durable, RecordRedundancy redundancy) {
   table_->put_slot(index, std::move(content), version);
-  if (on_durable) completions_.push_back(std::move(on_durable));
-  schedule_batch();
+  if (on_durable) staged_.completions.push_back(std::move(on_durable));
+  if (redundancy == RecordRedundancy::kOnePair)
+    staged_.early_completion_count = staged_.completions.size();
+  schedule_round();
 }
 
 void RecordWriter::delay_next_batch() {
@@ -33,82 +78,106 @@ void RecordWriter::delay_next_batch() {
 void RecordWriter::end_delay() {
   if (!std::exchange(is_delayed_, false)) return;
   delay_timer_->cancel_timer();
-  if (is_start_pending_) start_batch();
+  if (is_start_pending_) start_round();
 }
 
 void RecordWriter::scrub_slots(std::uint32_t slot_count) {
   scrub_slot_count_ = slot_count;
-  schedule_batch();
+  schedule_round();
+}
+
+void RecordWriter::wait_for_job(Task task) {
+  if (running_job_count_ == 0) return run_after_jobs(*queues_.front(), std::move(task));
+  job_waiters_.push_back(std::move(task));
 }
 
 void RecordWriter::start_scrub() {
   is_busy_ = true;
   const auto scrub =
       std::make_shared<TableScrub>(table_->start_scrub(std::exchange(scrub_slot_count_, 0)));
-  queue_->submit_job([scrub](io::Disk& disk) { return scrub->scrub_copies(disk); },
-                     [this, scrub](const Result<>& result) {
-                       for (const TableScrub::Copy& copy : scrub->copies) {
-                         if (!copy.is_damaged) continue;
-                         ++statistics_.damaged_file_count;
-                         log_warning("event=file_damaged path={:?}", copy.path);
-                       }
-                       if (!result) return on_error_(result.error());
-                       table_->finish_scrub(*scrub);
-                       is_busy_ = false;
-                       schedule_batch();
-                     });
+  queues_.front()->submit_job([scrub](io::Disk& disk) { return scrub->scrub_copies(disk); },
+                              [this, scrub](const Result<>& result) {
+                                for (const TableScrub::Copy& copy : scrub->copies) {
+                                  if (!copy.is_damaged) continue;
+                                  ++statistics_.damaged_file_count;
+                                  log_warning("event=file_damaged path={:?}", copy.path);
+                                }
+                                if (!result) return on_error_(result.error());
+                                table_->finish_scrub(*scrub);
+                                is_busy_ = false;
+                                schedule_round();
+                              });
 }
 
-void RecordWriter::schedule_batch() {
-  if (!is_busy_ && !is_stopped_ && scrub_slot_count_ > 0) start_scrub();
-  if (is_busy_ || !table_->has_staged_slots()) return;
+void RecordWriter::schedule_round() {
+  if (is_busy_ || is_stopped_) return;
+  if (scrub_slot_count_ > 0 && !table_->has_stale_pair()) return start_scrub();
+  if (!table_->has_staged_slots() && (!table_->has_stale_pair() || is_catch_up_deferred_)) return;
   is_busy_ = true;
-  loop_.defer_task(lifetime_.guard_callback([this] { start_batch(); }));
+  loop_.defer_task(lifetime_.guard_callback([this] { start_round(); }));
 }
 
-void RecordWriter::start_batch() {
+void RecordWriter::start_round() {
   is_start_pending_ = is_delayed_;
   if (is_stopped_ || is_delayed_) return;
-  const auto batch = std::make_shared<RecordBatch>(table_->take_batch());
-  batch_start_time_ = loop_.get_monotonic_time();
-  write_batch(
-      batch, [this, completions = std::exchange(completions_, {}),
-              sequence = table_->get_sequence(), start_time = *batch_start_time_]() mutable {
-        batch_start_time_.reset();
-        durable_sequence_ = sequence;
-        ++statistics_.record_batch_count;
-        statistics_.record_batch_latency.record_latency(loop_.get_monotonic_time() - start_time);
-        is_busy_ = false;
-        schedule_batch();
-        auto run_completion = lifetime_.guard_callback([this](Task& completion) {
-          if (!is_stopped_) completion();
-        });
-        for (Task& completion : completions) run_completion(completion);
-      });
+  round_ = {.start_time = loop_.get_monotonic_time()};
+  // A scrub would never find equal copies if every round took a batch.
+  if (table_->has_staged_slots() && (scrub_slot_count_ == 0 || !table_->has_stale_pair()))
+    round_->batch = std::exchange(staged_, {});
+  const auto jobs = std::make_shared<RoundJobs>();
+  jobs->parts = split_batch(table_->take_round(round_->batch.has_value()));
+  jobs->files = table_->get_files();
+  round_->sequence = round_->batch ? table_->get_sequence() : durable_sequence_;
+  for (std::size_t index = 0; index < jobs->parts.size(); ++index) submit_job(jobs, index);
 }
 
-void RecordWriter::write_batch(std::shared_ptr<RecordBatch> batch, Task on_durable) {
-  // A retry continues with the failed copy, so that a crash never finds two torn ones.
-  const auto write_remaining_copies = [batch](io::Disk&) -> Result<ChangeTimes> {
-    for (std::size_t& copy = batch->written_copy_count; copy < batch->files.size(); ++copy) {
-      TRY(RecordBatch{.files = {batch->files[copy]}, .ranges = batch->ranges}.write_copies());
+void RecordWriter::submit_job(const std::shared_ptr<RoundJobs>& jobs, std::size_t index) {
+  ++running_job_count_;
+  queues_.at(index)->submit_job([jobs, index](io::Disk&) { return jobs->write_part(index); },
+                                [this, jobs, index](const Result<>& result) {
+                                  if (--running_job_count_ == 0) {
+                                    for (Task& waiter : std::exchange(job_waiters_, {}))
+                                      wait_for_job(std::move(waiter));
+                                  }
+                                  if (result) {
+                                    if (++jobs->completed_part_count == jobs->parts.size())
+                                      finish_round(jobs->change_times);
+                                    return;
+                                  }
+                                  if (result.error().code == ErrorCode::kNoSpace) {
+                                    space_waiter_.schedule_retry([this, jobs, index] {
+                                      if (!is_stopped_) submit_job(jobs, index);
+                                    });
+                                  }
+                                  on_error_(result.error());
+                                });
+}
+
+void RecordWriter::finish_round(const ChangeTimes& change_times) {
+  table_->finish_batch(change_times);
+  Round round = *std::exchange(round_, std::nullopt);
+  durable_sequence_ = round.sequence;
+  std::vector<Task> completions = std::exchange(late_completions_, {});
+  is_catch_up_deferred_ = false;
+  if (std::optional<Batch>& batch = round.batch) {
+    ++statistics_.record_batch_count;
+    statistics_.record_batch_latency.record_latency(loop_.get_monotonic_time() - round.start_time);
+    for (std::size_t index = 0; index < batch->completions.size(); ++index) {
+      (index < batch->early_completion_count ? completions : late_completions_)
+          .push_back(std::move(batch->completions[index]));
     }
-    return batch->read_change_times();
-  };
-  queue_->submit_job(
-      write_remaining_copies, [this, batch = std::move(batch), on_durable = std::move(on_durable)](
-                                  const Result<ChangeTimes>& result) mutable {
-        if (result) {
-          table_->finish_batch(*result);
-          return on_durable();
-        }
-        if (result.error().code == ErrorCode::kNoSpace) {
-          space_waiter_.schedule_retry([this, batch, on_durable = std::move(on_durable)]() mutable {
-            if (!is_stopped_) write_batch(batch, std::move(on_durable));
-          });
-        }
-        on_error_(result.error());
-      });
+    is_catch_up_deferred_ = batch->early_completion_count > 0 && late_completions_.empty();
+  }
+  if (is_catch_up_deferred_) {
+    hit_probe<"storage.record_completed_by_one_pair">();
+    catch_up_timer_->start_timer(kMaxCatchUpDelay);
+  }
+  is_busy_ = false;
+  schedule_round();
+  auto run_completion = lifetime_.guard_callback([this](Task& completion) {
+    if (!is_stopped_) completion();
+  });
+  for (Task& completion : completions) run_completion(completion);
 }
 
 }  // namespace vrlog::storage

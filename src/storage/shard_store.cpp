@@ -124,6 +124,9 @@ void ShardStore::submit_state(ReplicaSlot& slot, format::DurableState state, Tas
     state.checkpoint = record.state.checkpoint;
   }
   if (slot.live->index.has_unapplied_overflow()) record_overflow_head(*slot.live, state);
+  // Clients wait for the two writes of a view change.
+  const bool is_view_change =
+      state.view != record.state.view || state.log_view != record.state.log_view;
   record.state = state;
   context_.record_version(state.format_version);
   record.durable_wal_position = context_.wal.get_durable_position();
@@ -133,7 +136,8 @@ void ShardStore::submit_state(ReplicaSlot& slot, format::DurableState state, Tas
           [this, &slot, state = std::move(state), on_durable = std::move(on_durable)]() mutable {
             handle_state_durable(slot, state);
             if (on_durable) on_durable();
-          }));
+          }),
+      is_view_change ? RecordRedundancy::kOnePair : RecordRedundancy::kAllCopies);
 }
 
 void ShardStore::handle_state_durable(ReplicaSlot& slot, const format::DurableState& state) {

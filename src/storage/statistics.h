@@ -18,7 +18,7 @@ struct StorageStatistics {
   // A gauge: the bytes between the tail and the head.
   std::uint64_t wal_used_bytes = 0;
   std::uint64_t state_write_count = 0;
-  // Each batch writes the four copies of any number of records.
+  // Each batch has any number of records. Its latency is that of its first pair of copies.
   std::uint64_t record_batch_count = 0;
   std::uint64_t checkpoint_count = 0;
   // Each batch of the checkpoint log is one sync.

@@ -81,7 +81,7 @@ environment::DiskFault Cluster::observe_disk(SimulatedNode& node,
     });
   }
   if (mutation_count_++ != crash_index_) {
-    node.get_disk_observer().observe_operation(operation);
+    node.get_disk_observer().observe_operation(operation, node.get_machine().get_file_system());
     return environment::DiskFault::kNone;
   }
   log_info("event=simulator_cuts_power node={} path={}", node.get_id(), operation.path);

@@ -18,10 +18,11 @@ std::string get_volume(std::string_view path) {
 
 }  // namespace
 
-void DiskObserver::observe_operation(const environment::DiskOperation& operation) {
+void DiskObserver::observe_operation(const environment::DiskOperation& operation,
+                                     const environment::FileSystem& files) {
   if (operation.kind != environment::DiskOperationKind::kWrite) return;
   if (operation.path.ends_with("/wal")) observe_wal_sectors(operation);
-  if (operation.path.ends_with("/records-3")) observe_record_slots(operation);
+  if (operation.path.find("/records-") != std::string::npos) observe_record_slots(operation, files);
 }
 
 void DiskObserver::observe_wal_sectors(const environment::DiskOperation& operation) {
@@ -48,11 +49,21 @@ void DiskObserver::observe_wal_sectors(const environment::DiskOperation& operati
   partial_writes_.erase(write);
 }
 
-void DiskObserver::observe_record_slots(const environment::DiskOperation& operation) {
+// A slot counts once it is written to the second copy of a pair.
+void DiskObserver::observe_record_slots(const environment::DiskOperation& operation,
+                                        const environment::FileSystem& files) {
+  std::string partner_path(operation.path);
+  partner_path.back() ^= 1;
+  if (!files.has_path(partner_path)) return;
+  const Buffer partner = files.read_file(partner_path);
   const Buffer bytes = Buffer::copy_from(operation.bytes);
   for (std::size_t start = 0; start < bytes.size(); start += storage::kSlotSize) {
-    const auto slot = format::parse_frame(bytes.slice(start, storage::kSlotSize), {})
-                          .and_then(format::decode_frame<storage::RecordSlot>);
+    const Buffer frame = bytes.slice(start, storage::kSlotSize);
+    const std::uint64_t position = operation.position + start;
+    if (position + frame.size() > partner.size() || partner.slice(position, frame.size()) != frame)
+      continue;
+    const auto slot =
+        format::parse_frame(frame, {}).and_then(format::decode_frame<storage::RecordSlot>);
     const auto* record = slot ? std::get_if<storage::ReplicaRecord>(&slot->content) : nullptr;
     if (record != nullptr && record_location(operation.path, record->state)) {
       observe_state(record->state);

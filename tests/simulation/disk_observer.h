@@ -17,7 +17,8 @@ class DiskObserver {
  public:
   DiskObserver(NodeId node, LogChecker& logs) : node_(node), logs_(logs) {}
 
-  void observe_operation(const environment::DiskOperation& operation);
+  void observe_operation(const environment::DiskOperation& operation,
+                         const environment::FileSystem& files);
   // Adds the writes that completed during a crash. An intact disk must have lost nothing.
   void observe_boot(const storage::DataDirectory& directory, InactiveReplicas inactive_replicas);
   // The boot has synced the records of directory. Until then, a power loss can undo the last write.
@@ -36,7 +37,8 @@ class DiskObserver {
   };
 
   void observe_wal_sectors(const environment::DiskOperation& operation);
-  void observe_record_slots(const environment::DiskOperation& operation);
+  void observe_record_slots(const environment::DiskOperation& operation,
+                            const environment::FileSystem& files);
   void observe_replica(const std::string& volume, const storage::RecoveredReplica& replica);
   void check_recorded_log(const storage::RecoveredReplica& replica);
   // Returns false for the placeholder that a move creates on its target volume, and for an inactive

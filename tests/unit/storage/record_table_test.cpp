@@ -67,9 +67,11 @@ TEST(RecordTable, ConvertsASlotThatIsAlreadyStaged) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Copies, RecordTableTest,
-                         testing::Values(CopyCase{"xAAA", 'A'}, CopyCase{"BAAA", 'A'},
-                                         CopyCase{"BxAA", 'A'}, CopyCase{"BBAA", 'B'},
-                                         CopyCase{"BBxA", 'B'}, CopyCase{"BBxx", 'B'},
+                         testing::Values(CopyCase{"xAAA", 'A'}, CopyCase{"BAAA", 'B'},
+                                         CopyCase{"BxAA", 'B'}, CopyCase{"xxAA", 'A'},
+                                         CopyCase{"BBCA", 'C'}, CopyCase{"ACBB", 'C'},
+                                         CopyCase{"BBxA", 'B'}, CopyCase{"BBAA", 'B'},
+                                         CopyCase{"BBxC", 'C'}, CopyCase{"BBxx", 'B'},
                                          CopyCase{"xBxB", 'B'}, CopyCase{"ACCB", 'C'},
                                          CopyCase{"BxxA", 'x'}, CopyCase{"xxxB", 'x'},
                                          CopyCase{"CxAA", 'x'}, CopyCase{"xxxx", 'x'}));

@@ -22,12 +22,12 @@ TEST_F(ShardStoreTest, EntriesOfOneIterationShareOneWrite) {
   verify_restart();
 }
 
-TEST_F(ShardStoreTest, ViewChangesOfManyGroupsShareFourWrites) {
+TEST_F(ShardStoreTest, ViewChangesOfManyGroupsShareOneRound) {
   create_groups(200);
   const std::uint64_t mutation_count = machine.get_mutation_count();
   for (std::uint32_t index = 0; index < 200; ++index) host->advance_view(make_group(index));
   wait_until_idle();
-  EXPECT_EQ(machine.get_mutation_count() - mutation_count, kCopyCount);
+  EXPECT_EQ(machine.get_mutation_count() - mutation_count, kPairSize);
   verify_restart();
 }
 
