@@ -21,8 +21,8 @@ struct StorageOptions {
   // the directory is formatted. One write holds at most an eighth of it, and at most 8 MiB.
   std::uint64_t wal_size = 128 << 20;
   std::uint32_t max_wal_writes_in_flight = 2;
-  // While a write is in flight, another starts only once this many bytes are queued. Overlapping
-  // small writes costs CPU and gains no latency; see journal/design/wal-writes-in-flight.md.
+  // While a write is in flight, another starts once this many bytes are queued. WalOverlapPolicy
+  // decides for the writes that have a copy.
   std::uint64_t min_overlapping_write_size = 128 << 10;
   // A write of at most this size is durable after one flush, and is written twice. A larger one is
   // written once, and waits for a second flush. See journal/design/one-flush.md.

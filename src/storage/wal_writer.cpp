@@ -41,17 +41,20 @@ WalWriter::WalWriter(io::EventLoop& loop, OpenWal wal, const StorageOptions& opt
 }
 
 WalSequence WalWriter::append_entry(WalEntry entry, WalIndex& index) {
-  queued_size_ += entry.frame.size();
-  entries_.push_back({std::move(entry), &index, ++last_sequence_});
+  add_to_queue(entries_, {std::move(entry), &index, ++last_sequence_});
   ++statistics_.wal_entry_count;
-  schedule_flush();
   return last_sequence_;
 }
 
 void WalWriter::relocate_entry(WalEntry entry, WalIndex& index) {
-  queued_size_ += entry.frame.size();
-  relocations_.push_back({std::move(entry), &index});
+  add_to_queue(relocations_, {std::move(entry), &index});
   ++statistics_.wal_relocated_entry_count;
+}
+
+void WalWriter::add_to_queue(Queue& queue, QueuedEntry queued) {
+  if (queued_size_ == 0) queue_start_time_ = loop_.get_monotonic_time();
+  queued_size_ += queued.entry.frame.size();
+  queue.push_back(std::move(queued));
   schedule_flush();
 }
 
@@ -111,12 +114,22 @@ void WalWriter::schedule_flush() {
   }));
 }
 
-bool WalWriter::can_start_write() const {
+bool WalWriter::admit_write() {
   const auto count = std::ranges::count_if(writes_, [this](const StartedWrite& write) {
     return write.has_entries && write.end > completed_position_;
   });
-  return count == 0 || (count < options_.max_wal_writes_in_flight &&
-                        queued_size_ >= options_.min_overlapping_write_size);
+  if (count == 0 || (count < options_.max_wal_writes_in_flight &&
+                     queued_size_ >= options_.min_overlapping_write_size)) {
+    return true;
+  }
+  if (!overlap_.should_overlap() || count >= WalOverlapPolicy::kMaxWriteCount ||
+      queued_size_ == 0 || !can_copy_write(get_write_size(queued_size_))) {
+    return false;
+  }
+  const Duration delay =
+      last_write_time_ + overlap_.get_write_interval() - loop_.get_monotonic_time();
+  if (delay > Duration::zero()) delay_timer_->start_timer(delay);
+  return delay <= Duration::zero();
 }
 
 bool WalWriter::delay_flush() {
@@ -133,7 +146,7 @@ bool WalWriter::delay_flush() {
 
 void WalWriter::flush_queues() {
   const bool was_full = std::exchange(is_full_, false);
-  while (can_start_write()) {
+  while (admit_write()) {
     const bool has_started = relocations_.empty()
                                  ? write_entries(entries_, wal_.geometry.get_capacity())
                                  : write_entries(relocations_, wal_.geometry.size);
@@ -243,6 +256,7 @@ void WalWriter::start_write(Queue& queue, std::size_t count) {
        .last_sequence = entries_.empty() ? last_sequence_ : entries_.front().sequence - 1,
        .has_entries = count > 0,
        .has_copy = has_copy,
+       .wait = last_write_time_ - queue_start_time_,
        .start_time = last_write_time_,
        .buffer = buffer});
   const Buffer bytes = buffer.share_prefix(size);
@@ -308,7 +322,9 @@ void WalWriter::handle_part_written(WalPosition end) {
     if (write.pending_part_count > 0) break;
     if (write.end <= completed_position_) continue;
     completed_position_ = write.end;
-    statistics_.wal_write_latency.record_latency(loop_.get_monotonic_time() - write.start_time);
+    const Duration latency = loop_.get_monotonic_time() - write.start_time;
+    statistics_.wal_write_latency.record_latency(latency);
+    if (write.has_copy && write.has_entries) overlap_.record_write(write.wait, latency);
     if (spare_buffers_.size() > options_.max_wal_writes_in_flight) {
       spare_buffers_.erase(spare_buffers_.begin());
     }

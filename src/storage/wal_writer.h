@@ -9,6 +9,7 @@
 #include "storage/space_waiter.h"
 #include "storage/wal_format.h"
 #include "storage/wal_index.h"
+#include "storage/wal_overlap.h"
 
 namespace vrlog::storage {
 
@@ -96,6 +97,8 @@ class WalWriter {
     int pending_part_count = 0;
     bool has_entries = false;
     bool has_copy = false;
+    // Of its first entry, in the queue.
+    Duration wait{};
     MonotonicTime start_time;
     AlignedBuffer buffer;
   };
@@ -103,7 +106,9 @@ class WalWriter {
   std::size_t get_max_entry_count() const;
   std::size_t get_summary_size(std::size_t head_count) const;
   void schedule_flush();
-  bool can_start_write() const;
+  // Starts delay_timer_ if only the interval between overlapping writes prevents it.
+  bool admit_write();
+  void add_to_queue(Queue& queue, QueuedEntry queued);
   // Starts delay_timer_ and returns true if the queued entries must wait for min_write_interval_.
   bool delay_flush();
   void flush_queues();
@@ -140,6 +145,9 @@ class WalWriter {
   Queue entries_;
   Queue relocations_;
   std::uint64_t queued_size_ = 0;
+  // When queued_size_ last rose from 0.
+  MonotonicTime queue_start_time_;
+  WalOverlapPolicy overlap_;
   std::deque<StartedWrite> writes_;
   std::vector<AlignedBuffer> spare_buffers_;
   // For each version, the last write whose summary or entries may have it.
