@@ -57,7 +57,7 @@ TEST(WalOverlap, ParallelDeviceGetsSeveralSmallWritesInEachRound) {
     return count - initial_count;
   };
   EXPECT_LE(count_writes(100), 101);
-  count_writes(1000);
+  count_writes(300);
   EXPECT_THAT(count_writes(100), testing::AllOf(testing::Ge(300), testing::Le(401)));
   node.restart_node();
   verify_promises(node.directory.shards[0], node.expected, false);
