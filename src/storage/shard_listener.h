@@ -11,8 +11,6 @@ class ShardListener {
 
   // Every entry up to and including sequence is durable.
   virtual void handle_entries_durable(WalSequence sequence) = 0;
-  // Their WAL writes have completed, but no end block may cover them yet.
-  virtual void handle_entries_written(WalSequence /*sequence*/) {}
   // The group's applied entries occupy WAL space that is needed soon. The host must write a
   // checkpoint and then a state that names it. Not repeated until a newer checkpoint is durable,
   // except once a second for entries in overflow files.

@@ -381,10 +381,6 @@ void ShardStore::handle_wal_progress() {
   if (context_.wal.is_full() || context_.options.should_always_overflow) overflow_.request_space();
   notify_backlog_cleared();
   continue_closing();
-  if (const WalSequence completed = context_.wal.get_completed_sequence();
-      context_.options.should_report_first_flush && completed > sequence) {
-    context_.listener.handle_entries_written(completed);
-  }
   if (std::exchange(notified_sequence_, sequence) == sequence) return;
   if (context_.wal.is_unlinked()) handle_lost_wal();
   if (!is_wal_lost_) context_.listener.handle_entries_durable(sequence);

@@ -322,7 +322,6 @@ void WalWriter::handle_part_written(WalPosition end) {
     if (write.pending_part_count > 0) break;
     if (write.end <= completed_position_) continue;
     completed_position_ = write.end;
-    completed_sequence_ = write.last_sequence;
     const Duration latency = loop_.get_monotonic_time() - write.start_time;
     statistics_.wal_write_latency.record_latency(latency);
     if (write.has_copy && write.has_entries) overlap_.record_write(write.wait, latency);
@@ -333,7 +332,6 @@ void WalWriter::handle_part_written(WalPosition end) {
   }
   if (queued_size_ > 0) schedule_flush();
   record_completed_writes();
-  if (options_.should_report_first_flush) callbacks_.on_progress();
 }
 
 void WalWriter::record_completed_writes() {

@@ -67,7 +67,6 @@ class WalWriter {
   WalPosition get_head() const { return wal_.head; }
   WalPosition get_durable_position() const { return durable_position_; }
   WalSequence get_durable_sequence() const { return durable_sequence_; }
-  WalSequence get_completed_sequence() const { return completed_sequence_; }
   std::uint64_t get_queued_size() const { return queued_size_; }
   std::size_t get_max_entry_size() const;
   bool has_queued_relocations() const { return !relocations_.empty(); }
@@ -157,7 +156,6 @@ class WalWriter {
   BufferBuilder summary_frame_;
   WalSequence last_sequence_ = 0;
   WalSequence durable_sequence_ = 0;
-  WalSequence completed_sequence_ = 0;
   WalPosition durable_position_;
   // Every write below this position has completed. It is at least durable_position_.
   WalPosition completed_position_ = durable_position_;

@@ -189,15 +189,12 @@ struct PrepareOk {
   Incarnation incarnation;
   format::EpochView view;
   format::EntryId head;
-  // It counts only toward a commit by all members.
-  bool is_first_flush = false;
 
   static void visit_fields(auto& self, auto& field) {
     field("group", self.group);
     field("incarnation", self.incarnation);
     field("view", self.view);
     field("head", self.head);
-    field("is_first_flush", self.is_first_flush);
   }
 };
 

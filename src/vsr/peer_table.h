@@ -13,8 +13,6 @@ struct ReplicationStream {
   // The next Prepare is sent only if it follows this op. Otherwise the peer fetches the gap first.
   Op sent;
   std::optional<Op> acknowledged;
-  // The peer has completed the first flush up to this op.
-  Op written;
   // The log position from which unacknowledged bytes are counted.
   std::uint64_t window_start = 0;
   // The primary's head at sample_time. A new sample is taken when the peer acknowledges it.

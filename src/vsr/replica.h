@@ -57,8 +57,6 @@ class Replica {
   // The oldest entry_count incomplete Effects::write_entry calls are durable. One PrepareOk
   // acknowledges them all.
   void handle_entries_durable(std::size_t entry_count, MonotonicTime now);
-  // The same entries have completed only their first flush.
-  void handle_entries_written(std::size_t entry_count, MonotonicTime now);
   void handle_state_durable(MonotonicTime now);
   // The process of node closed or refused a connection. Both calls ignore a node that is no peer.
   void handle_peer_reset(NodeId node, MonotonicTime now);
@@ -335,7 +333,6 @@ class Replica {
 
   // replica_log.cpp
   Op get_durable_op() const;
-  format::EntryId written_;
   bool is_backlogged() const;
   bool ends_epoch(const format::Entry& entry) const;
   bool has_pending_reconfiguration() const;

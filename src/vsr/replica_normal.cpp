@@ -159,18 +159,6 @@ void Replica::advance_backup() {
   commit_through(std::min(current_.primary_commit, log_.get_head().op));
 }
 
-void Replica::handle_entries_written(std::size_t entry_count, MonotonicTime now) {
-  const Op op = std::min(get_durable_op() + entry_count, log_.get_head().op);
-  if (!is_operating() || is_sealed_ || std::exchange(written_, log_.get_id(op)).op == op) return;
-  advance_clock(now);
-  if (is_primary()) {
-    commit_acknowledged_entries();
-  } else if (const NodeId primary = get_view_primary().node; primary != identity_.node) {
-    send_message(primary, PrepareOk{group_, identity_.incarnation, view_, written_, true});
-  }
-  finish_normal_event();
-}
-
 void Replica::send_prepare_ok() {
   const NodeId primary = get_view_primary().node;
   if (!is_operating() || primary == identity_.node) return;
@@ -188,11 +176,7 @@ void Replica::receive_message(NodeId sender, const PrepareOk& prepare_ok) {
       peer->heartbeat.incarnation != prepare_ok.incarnation) {
     return;
   }
-  if (!prepare_ok.is_first_flush) {
-    record_acknowledgement(*peer, prepare_ok.head);
-  } else if (prepare_ok.head.op >= log_.get_base_op() && log_.contains(prepare_ok.head)) {
-    peer->stream.written = prepare_ok.head.op;
-  }
+  record_acknowledgement(*peer, prepare_ok.head);
   commit_acknowledged_entries();
 }
 
@@ -230,11 +214,7 @@ void Replica::commit_acknowledged_entries() {
   }
   const std::span<const Op> ops(durable_ops.data(), op_count);
   replicated_op_ = op_count == membership_.members.size() ? std::ranges::min(ops) : Op{};
-  Op written_op = written_.op >= log_.get_base_op() && log_.contains(written_) ? written_.op : Op{};
-  for (const Peer& peer : peers_) {
-    if (peer.is_member()) written_op = std::min(written_op, peer.stream.written);
-  }
-  Op majority_op = std::max(commit_, op_count == membership_.members.size() ? written_op : Op{});
+  Op majority_op = commit_;
   for (const Op op : ops) {
     if (op <= majority_op) continue;
     const std::size_t count = std::ranges::count_if(ops, [op](Op other) { return other >= op; });

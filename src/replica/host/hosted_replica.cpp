@@ -138,12 +138,6 @@ bool HostedReplica::should_defer_entries() {
   return is_applying_paused() && context_.store.is_backlogged(group_);
 }
 
-void HostedReplica::handle_first_flush(storage::WalSequence sequence) {
-  const auto end = std::ranges::upper_bound(wal_sequences_, sequence);
-  replica_.handle_entries_written(end - wal_sequences_.begin(), get_time());
-  schedule_advance();
-}
-
 void HostedReplica::handle_wal_progress(storage::WalSequence durable_sequence) {
   std::size_t entry_count = 0;
   for (; !wal_sequences_.empty() && wal_sequences_.front() <= durable_sequence; ++entry_count) {

@@ -45,7 +45,6 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   void activate_replica();
   // Returns true, and ends the active state, if the replica is quiescent.
   bool deactivate_replica();
-  void handle_first_flush(storage::WalSequence sequence);
   void handle_wal_progress(storage::WalSequence durable_sequence);
   void handle_request(RoutedRequest& request, ReplyAddress reply_address, AdmissionPacer& pacer);
   // Applies entries and admits requests at the end of this iteration.

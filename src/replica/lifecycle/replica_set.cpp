@@ -55,14 +55,6 @@ void ReplicaSet::watch_wal_sequence(GroupId group, storage::WalSequence sequence
   wal_sequences_.emplace_back(sequence, group);
 }
 
-void ReplicaSet::handle_entries_written(storage::WalSequence sequence) {
-  for (std::size_t index = 0;
-       index < wal_sequences_.size() && wal_sequences_[index].first <= sequence; ++index) {
-    if (HostedReplica* replica = find_replica(wal_sequences_[index].second))
-      replica->handle_first_flush(sequence);
-  }
-}
-
 void ReplicaSet::handle_entries_durable(storage::WalSequence sequence) {
   while (!wal_sequences_.empty() && wal_sequences_.front().first <= sequence) {
     HostedReplica* replica = find_replica(wal_sequences_.front().second);

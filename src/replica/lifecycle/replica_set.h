@@ -181,7 +181,6 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   };
 
   // storage::ShardListener
-  void handle_entries_written(storage::WalSequence sequence) override;
   void handle_entries_durable(storage::WalSequence sequence) override;
   void handle_checkpoint_needed(GroupId group) override;
   void handle_disk_full_changed(bool is_full) override;
