@@ -42,8 +42,10 @@ std::string format_right(const Json& grant) {
 kafka::Grant parse_grant(const Json& grant, const std::string& right) {
   using enum kafka::Right;
   using enum kafka::ResourceKind;
-  const std::map<std::string, kafka::ResourceKind> kinds{
-      {"topic", kTopic}, {"group", kGroup}, {"cluster", kCluster}};
+  const std::map<std::string, kafka::ResourceKind> kinds{{"topic", kTopic},
+                                                         {"group", kGroup},
+                                                         {"cluster", kCluster},
+                                                         {"transactional_id", kTransactionalId}};
   const std::map<std::string, kafka::Right> rights{{"describe", kDescribe},
                                                    {"read", kRead},
                                                    {"write", kWrite},
@@ -126,8 +128,11 @@ Command make_user_command() {
       {"name", make_positional("NAME", "The user, or 'User:*' for every client.")},
       {"rights", rights},
       {"resource",
-       {.name = "--resource", .description = "topic, group or cluster.", .default_value = "topic"}},
-      {"resource_name", {"--name", "The rights cover exactly this topic or group."}},
+       {.name = "--resource",
+        .description = "topic, group, transactional_id or cluster.",
+        .default_value = "topic"}},
+      {"resource_name",
+       {"--name", "The rights cover exactly this topic, group or transactional ID."}},
       {"prefix",
        {"--prefix", "Instead of --name: all names that start with this. '' covers every name."}},
       {"deny",

@@ -51,6 +51,8 @@ std::string find_metadata_revert_blocker(const ClusterMetadata& metadata, Format
         std::ranges::any_of(user->grants, &Grant::is_exact))
       return fmt::format("a right of user {:?} on an exact name; revoke it", name);
     for (const Grant& grant : user->grants) {
+      if (version < get_first_version(grant.resource))
+        return fmt::format("a right of user {:?} on transactional IDs; revoke it", name);
       if (version < get_first_version(grant.right))
         return fmt::format("the right describe or create of user {:?}; revoke it", name);
     }

@@ -170,7 +170,14 @@ struct TopicDefinition {
 };
 
 BOOST_DEFINE_FIXED_ENUM_CLASS(ScramMechanism, std::uint8_t, kSha256, kSha512)
-BOOST_DEFINE_FIXED_ENUM_CLASS(ResourceKind, std::uint8_t, kTopic, kGroup, kCluster)
+BOOST_DEFINE_FIXED_ENUM_CLASS(ResourceKind, std::uint8_t, kTopic, kGroup, kCluster,
+                              kTransactionalId)
+
+constexpr FormatVersion get_first_version(ResourceKind kind) {
+  return kind == ResourceKind::kTransactionalId ? get_first_version(Feature::kTransactions)
+                                                : format::kFormat1;
+}
+
 BOOST_DEFINE_FIXED_ENUM_CLASS(Right, std::uint8_t, kRead, kWrite, kAdminister, kDescribe, kCreate)
 
 constexpr FormatVersion get_first_version(Right right) {

@@ -35,7 +35,7 @@ ControlCall make_control_call(const kafka::TopicChange& change) {
 ControlCall make_control_call(const kafka::UserChange& change) {
   using Kind = kafka::UserChange::Kind;
   // In the order of kafka::ResourceKind and kafka::Right.
-  constexpr std::array kResourceNames{"topic", "group", "cluster"};
+  constexpr std::array kResourceNames{"topic", "group", "cluster", "transactional_id"};
   constexpr std::array kRightNames{"describe", "read", "write", "administer", "create"};
   nlohmann::json arguments{{"name", change.user_name}};
   if (change.kind == Kind::kDeleteVerifier) {
@@ -112,7 +112,7 @@ kafka::Account to_kafka_account(const control::User& user) {
   using enum kafka::Right;
   // In the order of control::ResourceKind and control::Right.
   constexpr std::array kKinds{kafka::ResourceKind::kTopic, kafka::ResourceKind::kGroup,
-                              kafka::ResourceKind::kCluster};
+                              kafka::ResourceKind::kCluster, kafka::ResourceKind::kTransactionalId};
   constexpr std::array kRights{kRead, kWrite, kAdminister, kDescribe, kCreate};
   kafka::Account account{.sha256 = find_verifier(user, control::ScramMechanism::kSha256),
                          .sha512 = find_verifier(user, control::ScramMechanism::kSha512)};

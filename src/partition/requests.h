@@ -328,6 +328,10 @@ inline bool has_idempotent_header(Bytes records) {
          storage::BatchView(records).is_idempotent();
 }
 
+inline bool has_transactional_header(Bytes records) {
+  return has_idempotent_header(records) && storage::BatchView(records).is_transactional();
+}
+
 // Whether an append has only the header of an idempotent batch that exceeds a size limit. Its reply
 // has the offset of the batch's original, or else kMessageTooLarge.
 inline bool is_duplicate_lookup(const vsr::Request& request) {

@@ -15,7 +15,8 @@ namespace {
 // Each list is in the order of its enum.
 constexpr std::array<std::string_view, 2> kMechanismNames{"SCRAM-SHA-256", "SCRAM-SHA-512"};
 constexpr std::array<std::size_t, 2> kKeySizes{32, 64};
-constexpr std::array<std::string_view, 3> kResourceNames{"topic", "group", "cluster"};
+constexpr std::array<std::string_view, 4> kResourceNames{"topic", "group", "cluster",
+                                                         "transactional_id"};
 constexpr std::array<std::string_view, 5> kRightNames{"read", "write", "administer", "describe",
                                                       "create"};
 
@@ -154,9 +155,13 @@ Result<> check_new_grant(const ClusterView& view, const std::string& name, const
     return refuse_grant("only topics are created");
   if (grant.is_denied && grant.resource == ResourceKind::kCluster && grant.right <= Right::kWrite)
     return refuse_grant("deny it on the topic or group prefix \"\" instead");
-  const FormatVersion first_version = grant.is_denied || name == kWildcardUser
-                                          ? get_first_version(Feature::kKafkaAcls)
-                                          : get_first_version(grant.right);
+  if (grant.resource == ResourceKind::kTransactionalId && grant.right != Right::kWrite &&
+      grant.right != Right::kDescribe)
+    return refuse_grant("a transactional ID has only the rights write and describe");
+  const FormatVersion first_version =
+      std::max(get_first_version(grant.resource), grant.is_denied || name == kWildcardUser
+                                                      ? get_first_version(Feature::kKafkaAcls)
+                                                      : get_first_version(grant.right));
   if (!view.can_use_format(first_version)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} needs format version {}; run `vrlog upgrade finalize`",

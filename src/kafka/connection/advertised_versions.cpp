@@ -15,6 +15,14 @@ constexpr auto kVersionLimits = std::to_array<VersionLimit>({
     {Feature::kKafka4Requests, ListGroupsRequest::kApi.key, 4},
     {Feature::kKafka4Requests, DeleteTopicsRequest::kApi.key, 5},
     {Feature::kKafka4Requests, DescribeClusterRequest::kApi.key, 1},
+    {Feature::kTransactions, AddPartitionsToTxnRequest::kApi.key, kNoApiVersion},
+    {Feature::kTransactions, AddOffsetsToTxnRequest::kApi.key, kNoApiVersion},
+    {Feature::kTransactions, EndTxnRequest::kApi.key, kNoApiVersion},
+    {Feature::kTransactions, TxnOffsetCommitRequest::kApi.key, kNoApiVersion},
+    {Feature::kTransactions, WriteTxnMarkersRequest::kApi.key, kNoApiVersion},
+    {Feature::kTransactions, DescribeProducersRequest::kApi.key, kNoApiVersion},
+    {Feature::kTransactions, DescribeTransactionsRequest::kApi.key, kNoApiVersion},
+    {Feature::kTransactions, ListTransactionsRequest::kApi.key, kNoApiVersion},
 });
 
 }  // namespace
@@ -33,7 +41,9 @@ std::optional<ApiVersion> find_max_advertised_version(const Api& api, FormatVers
 
 bool has_withdrawn_version(FormatVersion previous_floor, FormatVersion floor) {
   return std::ranges::any_of(kVersionLimits, [=](const VersionLimit& limit) {
-    return has_feature(previous_floor, limit.feature) && !has_feature(floor, limit.feature);
+    // A client that cannot do without a whole request gains nothing by negotiating again.
+    return limit.max_version != kNoApiVersion && has_feature(previous_floor, limit.feature) &&
+           !has_feature(floor, limit.feature);
   });
 }
 

@@ -32,9 +32,11 @@ protocol::KafkaError Call::get_stale_error() const {
   const auto is_one_of = [this](const auto&... apis) {
     return ((frame.api_key == apis.key) || ...);
   };
-  if (is_one_of(FetchRequest::kApi, ListOffsetsRequest::kApi, OffsetForLeaderEpochRequest::kApi))
+  if (is_one_of(FetchRequest::kApi, ListOffsetsRequest::kApi, OffsetForLeaderEpochRequest::kApi,
+                DescribeProducersRequest::kApi))
     return kNotLeaderOrFollower;
-  if (is_one_of(OffsetCommitRequest::kApi, OffsetDeleteRequest::kApi))
+  if (is_one_of(OffsetCommitRequest::kApi, OffsetDeleteRequest::kApi,
+                AddPartitionsToTxnRequest::kApi, TxnOffsetCommitRequest::kApi))
     return kCoordinatorLoadInProgress;
   return is_one_of(MetadataRequest::kApi) ? kLeaderNotAvailable : kRequestTimedOut;
 }

@@ -25,7 +25,9 @@ class DuplicateSearch : public std::enable_shared_from_this<DuplicateSearch> {
         on_done_(std::move(on_done)) {}
 
   void read_log(std::uint32_t max_size) {
-    const partition::FetchRequest request{.offset = Offset(position_), .max_size = max_size};
+    const partition::FetchRequest request{.offset = Offset(position_),
+                                          .max_size = max_size,
+                                          .isolation = context_.choose_isolation(0)};
     context_.router.submit_request(batch_.group, partition::make_request(request),
                                    [self = shared_from_this(), max_size](const vsr::Reply& reply) {
                                      self->handle_reply(reply, max_size == 0);

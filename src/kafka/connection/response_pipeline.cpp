@@ -29,9 +29,6 @@ void validate_records(const ProduceRequest& request, ApiVersion version, const T
     result.error = kUnsupportedVersion;
   } else if (request.acks < -1 || request.acks > 1) {
     result.error = kInvalidRequiredAcks;
-  } else if (request.transactional_id && !request.transactional_id->empty()) {
-    result.error = kTransactionalIdAuthorizationFailed;
-    result.error_message = "vrlog does not support transactions";
   } else if (auto validity =
                  validator != nullptr && validator->has_result(records)
                      ? validator->take_result(records)
@@ -45,6 +42,12 @@ void validate_records(const ProduceRequest& request, ApiVersion version, const T
 BatchIdentity identify_batch(GroupId group, partition::BatchView batch) {
   return {group, batch.get_producer_id(), batch.get_producer_epoch(), batch.get_base_sequence(),
           batch.get_record_count()};
+}
+
+// What the retry of a batch has in common with it.
+Checksum identify_retry(const BatchIdentity& batch) {
+  return compute_checksum(to_bytes(fmt::format("{} {} {} {}", batch.group, batch.producer_id,
+                                               batch.producer_epoch, batch.base_sequence)));
 }
 
 // Returns the error of an append, and stores its offsets in result.
@@ -153,9 +156,12 @@ void ResponsePipeline::dispatch_batch(const RequestFrame& frame, const TopicAcce
   result.error = access.check_partition(result.index);
   if (result.error == kNoError)
     validate_records(request, version, *access.topic, validator_.get(), records, result);
+  const bool is_transactional = partition::has_transactional_header(records);
+  if (is_transactional && result.error == kNoError) [[unlikely]]
+    result.error = check_transactional_id();
   // The batch can be the retry of one that was stored under a higher limit.
   const bool is_lookup = result.error == kMessageTooLarge && !access.topic->is_mirror_target &&
-                         partition::has_idempotent_header(records);
+                         !is_transactional && partition::has_idempotent_header(records);
   if (is_lookup) [[unlikely]] {
     records = Buffer::copy_from(Bytes(records).first(storage::kBatchHeaderSize));
     result.error = kNoError;
@@ -184,6 +190,30 @@ void ResponsePipeline::dispatch_batch(const RequestFrame& frame, const TopicAcce
     result.current_leader = connection_.get_hints().add_leader_hint(
         batch.group, context_.produce_response.node_endpoints);
   }
+}
+
+[[gnu::noinline]] KafkaError ResponsePipeline::check_transactional_id() {
+  const std::optional<std::string>& transactional_id = context_.produce_request.transactional_id;
+  if (!transactional_id || !context_.has_right(session_.sasl.user_name, Right::kWrite,
+                                               ResourceKind::kTransactionalId, *transactional_id)) {
+    ++context_.statistics.denied_access_count;
+    return kTransactionalIdAuthorizationFailed;
+  }
+  // This node can be the last to learn of a finalize.
+  return context_.backend.get_format_version() < partition::kTransactionVersion
+             ? kNotLeaderOrFollower
+             : kNoError;
+}
+
+[[gnu::noinline]] vsr::Request ResponsePipeline::make_transactional_request(
+    const BatchIdentity& batch, Buffer records) {
+  RetryProofs& proofs = session_.retry_proofs;
+  return partition::make_append_request(
+      {.transactional_id = *context_.produce_request.transactional_id,
+       .sender = {.connection_nonce = session_.nonce,
+                  .proven_version =
+                      proofs.is_empty() ? 0 : proofs.take_version(identify_retry(batch))},
+       .batch = std::move(records)});
 }
 
 [[gnu::noinline]] void ResponsePipeline::confirm_absence(ApiVersion version, std::string topic_name,
@@ -229,10 +259,13 @@ void ResponsePipeline::submit_batch(ApiVersion version, const TopicInfo& topic,
                   .ticket = std::move(next_ticket_)});
   pending_batch_size_ += records.size();
   context_.statistics.pending_append_size += records.size();
-  vsr::Request request = partition::make_append_request(std::move(records));
+  vsr::Request request = partition::BatchView(records).is_transactional()
+                             ? make_transactional_request(batch, std::move(records))
+                             : partition::make_append_request(std::move(records));
   request.requester = {session_.nonce, context_.produce_request.timeout_ms * 1ms};
   if (is_lookup) request.offset_count = 0;
-  if (partition::is_mirrored(request.body) && !partition::is_skip_batch(request.body)) [[unlikely]]
+  if (topic.is_mirror_target && partition::is_mirrored(request.body) &&
+      !partition::is_skip_batch(request.body)) [[unlikely]]
     appends_.back().batch.record_count = static_cast<std::int32_t>(request.offset_count);
   const auto on_reply = [this, append_number](const vsr::Reply& reply) {
     handle_append_reply(append_number, reply);
@@ -271,7 +304,12 @@ void ResponsePipeline::handle_append_reply(std::uint64_t append_number, const vs
     if (result.status == partition::Status::kInvalidRequest &&
         appends_[append_number - first_append_number_].is_lookup)
       return complete_append(append_number, kMessageTooLarge, {});
-    if (is_out_of_order) return search_for_original(append_number);
+    if (result.fence_version != 0) [[unlikely]]
+      session_.retry_proofs.record_refusal(identify_retry(batch), result.fence_version);
+    // The search could find the original of a transactional batch in an aborted transaction.
+    if (is_out_of_order && !partition::has_transactional_header(
+                               appends_[append_number - first_append_number_].records))
+      return search_for_original(append_number);
   } else if (error == kNoError) {
     connection_.get_unsequenced_appends().record_stored_batch(batch.group, result.base_offset);
   } else if (reply.outcome == vsr::Outcome::kCompleted) {

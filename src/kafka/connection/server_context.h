@@ -18,6 +18,7 @@
 #include "kafka/security/password_checker.h"
 #include "kafka/security/restricted_resources.h"
 #include "kafka/server.h"
+#include "partition/requests.h"
 
 namespace vrlog::kafka {
 
@@ -113,6 +114,13 @@ class ServerContext {
   std::uint32_t& get_inline_batch_count() {
     if (!coarse_time_) refresh_coarse_time();
     return inline_batch_count_;
+  }
+
+  // Returns the isolation for a read with Kafka's isolation_level.
+  partition::Isolation choose_isolation(std::int8_t isolation_level) const {
+    using enum partition::Isolation;
+    if (backend.get_format_floor() < partition::kTransactionVersion) return kUnknown;
+    return isolation_level == 0 ? kUncommitted : kCommitted;
   }
 
   bool is_output_budget_low() const { return statistics.output_size > options.output_budget / 2; }

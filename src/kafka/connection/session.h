@@ -5,6 +5,7 @@
 #include "format/envelope.h"
 #include "format/features.h"
 #include "kafka/connection/refusal_tracker.h"
+#include "kafka/connection/retry_proofs.h"
 #include "kafka/coordinator/version.h"
 #include "kafka/security/scram.h"
 #include "vsr/request.h"
@@ -56,6 +57,8 @@ struct Session {
   // See vsr::Origin.
   std::optional<std::int64_t> connect_time_ms;
   std::map<GroupId, Offset> previous_offsets;
+  // Not exported: without a proof, the client only has to retry once more.
+  RetryProofs retry_proofs;
 
   static void visit_fields(auto& self, auto& field) {
     field("nonce", self.nonce);

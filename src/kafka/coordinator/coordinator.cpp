@@ -12,6 +12,8 @@
 #include "io/running_clock.h"
 #include "kafka/coordinator/offset_deletion.h"
 #include "kafka/coordinator/query_fence.h"
+#include "kafka/transaction/offset_participant.h"
+#include "kafka/transaction/transaction_coordinator.h"
 #include "vsr/protocol_entry.h"
 
 namespace vrlog::kafka {
@@ -49,18 +51,24 @@ OffsetMap select_offsets(const OffsetMap& offsets, const std::set<std::uint32_t>
 // resulting changes are applied. Reads are answered from the applied state at that same point.
 class Coordinator final : public vsr::StateMachine {
  public:
-  Coordinator(const io::Clock& clock, vsr::StateMachineHost& host,
+  Coordinator(const io::Clock& clock, vsr::StateMachineHost& host, vsr::RequestRouter& router,
               Function<TopicStatus(TopicId)> get_topic_status, std::size_t max_size)
       : clock_(clock, 1s),
         host_(host),
         get_topic_status_(std::move(get_topic_status)),
         max_size_(max_size),
-        fence_(clock, host, state_, groups_) {}
+        fence_(clock, host, state_, groups_),
+        transactions_({clock_, host, router, get_topic_status_, state_.get_transactions(), changes_,
+                       replies_}),
+        offset_participant_(state_, changes_, replies_) {}
 
   Result<> apply_entry(const format::Entry& entry) override {
     if (has_feature(entry.version, Feature::kMemberSyncState) &&
         !has_feature(vsr::get_next_format_version(entry), Feature::kMemberSyncState))
       state_.clear_pending_syncs();
+    if (entry.version >= partition::kTransactionVersion &&
+        vsr::get_next_format_version(entry) < partition::kTransactionVersion)
+      state_.clear_transactions();
     if (entry.kind != format::EntryKind::kCommand) return {};
     // Records keep slices of their input, and entry.body may be part of a much larger allocation.
     CoordinatorCommand command =
@@ -78,7 +86,7 @@ class Coordinator final : public vsr::StateMachine {
   std::shared_ptr<const vsr::FrozenState> freeze_state() override { return state_.freeze_state(); }
 
   std::size_t estimate_snapshot_size(FormatVersion /*version*/) const override {
-    return state_.get_content_size();
+    return state_.get_content_size() + state_.get_transactions().get_size();
   }
 
   std::optional<Checksum> find_incremental_digest(FormatVersion /*version*/) const override {
@@ -96,7 +104,14 @@ class Coordinator final : public vsr::StateMachine {
     };
   }
 
+  std::string find_revert_blocker(FormatVersion version) const override {
+    const bool is_idle = transactions_.is_idle() && offset_participant_.is_idle();
+    if (version >= partition::kTransactionVersion || is_idle) return {};
+    return "an open transaction; stop the transactional producers";
+  }
+
   void start_leading() override {
+    transactions_.start_leading();
     fence_.start_leading();
     hour_end_time_ = clock_.get_monotonic_time() + 1h;
     next_activation_id_.emplace();
@@ -104,6 +119,8 @@ class Coordinator final : public vsr::StateMachine {
   }
 
   void stop_leading() override {
+    transactions_.stop_leading();
+    offset_participant_.stop_leading();
     changes_.clear();
     touched_groups_.clear();
     for (const std::string& group_id : std::exchange(groups_with_requesters_, {}))
@@ -122,11 +139,17 @@ class Coordinator final : public vsr::StateMachine {
     requester.token = decoded->token;
     std::visit(
         [&]<typename Query>(Query& query) {
+          if constexpr (!format::type_exists_in<Query>(partition::kTransactionVersion - 1)) {
+            if (host_.get_format_version() < partition::kTransactionVersion)
+              return requester.send_response(refuse_below_format(query));
+          }
           if (!fence_.would_undo_change(query, requester.token.latest_version)) {
             return handle_query(query, requester);
           }
           hit_probe<"kafka.outdated_fencing_token">();
-          requester.send_response(typename Query::Response{.error = kOutdatedToken});
+          typename Query::Response response;
+          response.error = kOutdatedToken;
+          requester.send_response(response);
         },
         decoded->query);
   }
@@ -139,7 +162,10 @@ class Coordinator final : public vsr::StateMachine {
   }
 
   void handle_tick() override {
-    if ((groups_.empty() && state_.get_group_count() == 0) || !host_.can_propose()) return;
+    const bool is_empty =
+        groups_.empty() && state_.get_group_count() == 0 && state_.get_transactions().is_empty();
+    if (is_empty || !host_.can_propose()) return;
+    transactions_.handle_tick();
     const MonotonicTime now = clock_.get_monotonic_time();
     activate_groups();
     for (std::size_t count = 0; count < kMaxTimeoutCheckCount; ++count) {
@@ -156,6 +182,17 @@ class Coordinator final : public vsr::StateMachine {
   }
 
  private:
+  template <typename Query>
+  static typename Query::Response refuse_below_format(const Query& query) {
+    typename Query::Response response;
+    response.error = kCoordinatorLoadInProgress;
+    // A group of an older format has no transaction to end.
+    if constexpr (std::same_as<Query, UpdateQuery>) {
+      if (!query.position.is_open) response.error = kNoError;
+    }
+    return response;
+  }
+
   // A change has at most two parts of this size, so it fits in an entry.
   std::size_t get_max_part_size() const { return host_.get_max_command_size() / 3; }
 
@@ -353,6 +390,49 @@ class Coordinator final : public vsr::StateMachine {
     changes_.emplace_back(OffsetsCommitted{query.group_id, std::move(query.offsets), query.origin});
   }
 
+  template <typename Query>
+    requires requires(TransactionCoordinator& target, Query& query, Requester& requester) {
+      target.handle_query(query, requester);
+    }
+  void handle_query(Query& query, Requester& requester) {
+    transactions_.handle_query(query, requester);
+  }
+
+  void handle_query(TransactionalCommitQuery& query, Requester& requester) {
+    CommitQuery& commit = query.commit;
+    commit.origin = {fence_.assign_version()};
+    TransactionResponse response = offset_participant_.admit_commit(query, get_max_part_size());
+    if (response.error == kNoError) response.error = admit_transactional_commit(commit);
+    replies_.add_response(requester, response);
+    if (response.error == kNoError) offset_participant_.store_commit(query);
+  }
+
+  KafkaError admit_transactional_commit(const CommitQuery& query) {
+    if (state_.get_content_size() >= max_size_ && state_.adds_content(query))
+      return kPolicyViolation;
+    if (!list_deleted_topics(query.offsets).empty()) return kDeletedTopicId;
+    if (query.generation < 0 && query.member_id.empty() && !query.instance_id)
+      return check_creation(query.group_id);
+    if (state_.find_group(query.group_id) == nullptr) return kIllegalGeneration;
+    const KafkaError error = get_group(query.group_id).admit_commit(query);
+    // As in Kafka, a rebalance refuses nothing. The new owners wait for the transaction's end.
+    return error == kRebalanceInProgress ? kNoError : error;
+  }
+
+  void handle_query(const UpdateQuery& query, Requester& requester) {
+    offset_participant_.execute_update(query, [this](OffsetsCommitted commit) {
+      absl::erase_if(commit.offsets, [&](const auto& entry) {
+        return fence_.has_later_change(commit.group_id, entry.first, commit.origin.version);
+      });
+      if (commit.offsets.empty()) return;
+      get_group(commit.group_id);
+      record_proposed_offsets(commit.group_id, commit.offsets, commit.origin,
+                              /*is_deletion=*/false);
+      changes_.emplace_back(std::move(commit));
+    });
+    replies_.add_response(requester, TransactionResponse{});
+  }
+
   void record_proposed_offsets(const std::string& group_id, const OffsetMap& offsets,
                                CommitOrigin origin, bool is_deletion) {
     ActiveGroup& group = groups_.at(group_id);
@@ -381,10 +461,15 @@ class Coordinator final : public vsr::StateMachine {
   }
 
   void handle_query(OffsetsQuery& query, Requester& requester) {
-    replies_.add_read(std::move(requester), [this, query = std::move(query)] {
+    const bool knows_transactions = requester.version >= partition::kTransactionVersion;
+    replies_.add_read(std::move(requester), [this, query = std::move(query), knows_transactions] {
+      OffsetsResponse response{.unstable_partitions =
+                                   offset_participant_.list_unstable_partitions(query.group_id)};
+      if (!knows_transactions && !response.unstable_partitions.empty())
+        return OffsetsResponse{.error = kCoordinatorLoadInProgress};
       const GroupContent* group = state_.find_group(resolve_copy_id(state_, query.group_id));
-      if (group == nullptr) return OffsetsResponse{};
-      OffsetsResponse response{.offsets = select_offsets(group->offsets, query.partition_indexes)};
+      if (group == nullptr) return response;
+      response.offsets = select_offsets(group->offsets, query.partition_indexes);
       for (const TopicId topic : list_deleted_topics(group->offsets))
         response.offsets.try_emplace(make_deletion_marker(topic));
       return response;
@@ -416,6 +501,7 @@ class Coordinator final : public vsr::StateMachine {
       // An unrecorded change must not recreate the group after its deletion.
       record_group_change(query.group_id, group);
       prepare_deletion(query.group_id, *offsets);
+      offset_participant_.discard_offsets(query.group_id, nullptr);
       changes_.emplace_back(GroupDeleted{query.group_id});
     }
     replies_.add_response(requester, response);
@@ -429,6 +515,7 @@ class Coordinator final : public vsr::StateMachine {
     OffsetDeletion deletion = plan_offset_deletion(query, get_group(query.group_id).get_record(),
                                                    find_latest_offsets(query.group_id));
     if (!deletion.offsets.empty()) {
+      offset_participant_.discard_offsets(query.group_id, &deletion.offsets);
       for (const OffsetMap& part : prepare_deletion(query.group_id, deletion.offsets)) {
         const auto partitions = std::views::keys(part);
         changes_.emplace_back(
@@ -568,14 +655,16 @@ class Coordinator final : public vsr::StateMachine {
   std::shared_ptr<std::uint64_t> finished_proposal_count_ = std::make_shared<std::uint64_t>();
   MonotonicTime hour_end_time_;
   QueryFence fence_;
+  TransactionCoordinator transactions_;
+  OffsetParticipant offset_participant_;
 };
 
 }  // namespace
 
 std::unique_ptr<vsr::StateMachine> create_coordinator(
-    const io::Clock& clock, vsr::StateMachineHost& host,
+    const io::Clock& clock, vsr::StateMachineHost& host, vsr::RequestRouter& router,
     Function<TopicStatus(TopicId)> get_topic_status, std::size_t max_size) {
-  return std::make_unique<Coordinator>(clock, host, std::move(get_topic_status), max_size);
+  return std::make_unique<Coordinator>(clock, host, router, std::move(get_topic_status), max_size);
 }
 
 }  // namespace vrlog::kafka

@@ -73,6 +73,7 @@ Result<CoordinatorState> CoordinatorState::decode_snapshots(const std::vector<Bu
   // The newest version of each group is the only one that is stored.
   for (auto bytes = chain.rbegin(); bytes != chain.rend(); ++bytes) {
     CoordinatorSnapshot snapshot = TRY(format::decode_value<CoordinatorSnapshot>(*bytes, version));
+    state.transactions_.load_snapshot(std::move(snapshot.transactions));
     while (!snapshot.groups.empty()) {
       auto node = snapshot.groups.extract(snapshot.groups.begin());
       if (state.find_group(node.key()) != nullptr) continue;
@@ -95,6 +96,7 @@ Result<CoordinatorState> CoordinatorState::decode_snapshots(const std::vector<Bu
 std::shared_ptr<const vsr::FrozenState> CoordinatorState::freeze_state() {
   auto frozen = std::make_shared<CoordinatorState>();
   frozen->table_ = table_.freeze_table();
+  frozen->transactions_ = transactions_.freeze_state();
   return frozen;
 }
 
@@ -107,6 +109,7 @@ Buffer CoordinatorState::encode_snapshot(FormatVersion version, vsr::StateGenera
       encoder.write_value(*row.content);
       encoder.write_value(row.idle_hours);
     });
+    if (has_feature(version, Feature::kTransactions)) transactions_.write_snapshot(encoder, parent);
     const Result<> result = encoder.get_result();
     CHECK(result, "{}", result.error().message);
   };
@@ -256,6 +259,7 @@ void CoordinatorState::apply_change(const GroupDeleted& change) {
 
 void CoordinatorState::apply_change(const HourElapsed& change) {
   erase_topics(change.deleted_topics);
+  transactions_.record_hour();
   table_.update_rows([this](Row& row) {
     if (row.has_members) return false;
     const Summary old_summary = summarize_row(row);

@@ -5,6 +5,7 @@
 #include "base/result.h"
 #include "format/features.h"
 #include "kafka/coordinator/state.h"
+#include "kafka/transaction/transaction_state.h"
 #include "vsr/chunked_table.h"
 
 namespace vrlog::kafka {
@@ -22,7 +23,7 @@ class CoordinatorState final : public vsr::FrozenState {
   std::shared_ptr<const vsr::FrozenState> freeze_state();
   vsr::StateGeneration get_generation() const override { return table_.get_generation(); }
   bool can_encode_delta(vsr::StateGeneration parent) const override {
-    return !table_.has_removal_after(parent);
+    return !table_.has_removal_after(parent) && !transactions_.has_removal_after(parent);
   }
   Buffer encode_snapshot(FormatVersion version, vsr::StateGeneration parent) const override;
 
@@ -32,6 +33,10 @@ class CoordinatorState final : public vsr::FrozenState {
   void apply_change(const HourElapsed& change);
   void apply_change(const OffsetsDeleted& change);
   void apply_change(const MemberSynced& change);
+  void apply_change(TransactionChanged change) { transactions_.apply_change(std::move(change)); }
+  void apply_change(OffsetProducerChanged change) { transactions_.apply_change(std::move(change)); }
+  // For a revert below Feature::kTransactions.
+  void clear_transactions() { transactions_.clear_state(); }
   // For a revert below Feature::kMemberSyncState.
   void clear_pending_syncs();
 
@@ -40,8 +45,9 @@ class CoordinatorState final : public vsr::FrozenState {
   std::size_t get_deleted_copy_count() const { return deleted_copy_count_; }
   // The encoded size of the groups' records, offsets and origins.
   std::size_t get_content_size() const { return total_.size; }
-  // The sum of the groups' checksums.
-  Checksum get_checksum() const { return Checksum{total_.checksum}; }
+  // The sum of the rows' checksums.
+  Checksum get_checksum() const { return Checksum{total_.checksum + transactions_.get_checksum()}; }
+  const TransactionState& get_transactions() const { return transactions_; }
   // The result is valid until the next change, or null.
   const GroupContent* find_group(const std::string& group_id) const;
   // The group must exist.
@@ -109,6 +115,7 @@ class CoordinatorState final : public vsr::FrozenState {
   void decrement_offset_count(TopicId topic);
 
   vsr::ChunkedTable<Chunk> table_;
+  TransactionState transactions_;
   // A frozen copy has none of these.
   std::size_t deleted_copy_count_ = 0;
   Summary total_;

@@ -2,6 +2,7 @@
 
 #include "format/features.h"
 #include "kafka/coordinator/state.h"
+#include "kafka/transaction/transaction_queries.h"
 
 // The requests to a coordinator partition. The body of a vsr::Request is a CoordinatorRequest, and
 // the body of its reply is the query's Response, which has a field `error`.
@@ -71,6 +72,15 @@ struct CommitQuery : OffsetsCommitted {
   }
 };
 
+struct TransactionalCommitQuery : ProducerQuery {
+  CommitQuery commit;
+
+  static void visit_fields(auto& self, auto& field) {
+    ProducerQuery::visit_fields(self, field);
+    field("commit", self.commit);
+  }
+};
+
 // The key of an additional offset in an OffsetsResponse that has offsets of the deleted topic. It
 // names no user topic, so the receiver, of any release, first brings its metadata up to date.
 constexpr GroupId make_deletion_marker(TopicId topic) { return {kConsumerGroupTopic, topic.value}; }
@@ -78,10 +88,13 @@ constexpr GroupId make_deletion_marker(TopicId topic) { return {kConsumerGroupTo
 struct OffsetsResponse {
   protocol::KafkaError error;
   OffsetMap offsets;
+  // A transaction that has not ended here can replace their offsets.
+  std::set<GroupId> unstable_partitions;
 
   static void visit_fields(auto& self, auto& field) {
     field("error", self.error);
     field("offsets", self.offsets);
+    field("unstable_partitions", self.unstable_partitions, Feature::kTransactions);
   }
 };
 
@@ -140,7 +153,9 @@ using DeleteQuery = NamedGroupQuery<protocol::DeletedGroup>;
 using CoordinatorQuery =
     std::variant<JoinQuery, protocol::SyncGroupRequest, protocol::HeartbeatRequest,
                  protocol::LeaveGroupRequest, CommitQuery, OffsetsQuery, DescribeQuery, DeleteQuery,
-                 protocol::ListGroupsRequest, VersionQuery, DeleteOffsetsQuery>;
+                 protocol::ListGroupsRequest, VersionQuery, DeleteOffsetsQuery, InitQuery,
+                 AddParticipantsQuery, EndQuery, AbortQuery, DescribeTransactionQuery,
+                 ListTransactionsQuery, UpdateQuery, TransactionalCommitQuery>;
 
 struct CoordinatorRequest {
   // Empty for a query that only reads.

@@ -76,6 +76,14 @@ bool QueryFence::would_undo_change(const protocol::LeaveGroupRequest& request,
   });
 }
 
+bool QueryFence::has_later_change(const std::string& group_id, GroupId partition,
+                                  CoordinatorVersion version) const {
+  return std::ranges::any_of(list_origin_maps(group_id), [&](const OriginMap* origins) {
+    const auto origin = origins->find(partition);
+    return origin != origins->end() && origin->second.version > version;
+  });
+}
+
 bool QueryFence::is_superseded(const CommitQuery& query) const {
   if (query.member_id.empty()) return false;
   return has_origin(query.group_id, std::views::keys(query.offsets),

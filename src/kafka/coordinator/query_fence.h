@@ -47,6 +47,9 @@ class QueryFence {
   bool would_undo_change(const protocol::LeaveGroupRequest& request,
                          CoordinatorVersion known_version) const;
 
+  // Returns whether the offset of partition has been committed or deleted after version.
+  bool has_later_change(const std::string& group_id, GroupId partition,
+                        CoordinatorVersion version) const;
   // Returns whether the member has committed one of the offsets on a newer connection. This also
   // fences a connection whose node cannot see that the client has left it.
   bool is_superseded(const CommitQuery& query) const;

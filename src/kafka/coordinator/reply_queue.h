@@ -37,6 +37,10 @@ class ReplyQueue {
     });
   }
 
+  void add_callback(Function<void(vsr::Outcome)> on_outcome) {
+    senders_.push_back(std::move(on_outcome));
+  }
+
   // Takes over requester, unless it is empty.
   template <typename Response>
   void add_response(Requester& requester, Response response) {

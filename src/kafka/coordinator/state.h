@@ -11,6 +11,7 @@
 #include "kafka/coordinator/version.h"
 #include "kafka/protocol/group_admin.h"
 #include "kafka/protocol/group_membership.h"
+#include "kafka/transaction/transaction_record.h"
 
 // The replicated state of one coordinator partition, and the changes that its entries hold.
 namespace vrlog::kafka {
@@ -187,15 +188,70 @@ struct MemberSynced {
   }
 };
 
-using CoordinatorChange = std::variant<GroupChanged, OffsetsCommitted, GroupDeleted, HourElapsed,
-                                       OffsetsDeleted, MemberSynced>;
+// A producer that commits offsets in its transactions.
+struct OffsetProducer : partition::ParticipantState {
+  // The commits of the open transaction. No two have the same group and partition.
+  std::vector<OffsetsCommitted> commits;
+
+  bool is_idle() const { return commits.empty(); }
+
+  static void visit_fields(auto& self, auto& field) {
+    partition::ParticipantState::visit_fields(self, field);
+    field("commits", self.commits);
+  }
+};
+
+struct OffsetProducerChanged {
+  static constexpr FormatVersion kFirstVersion = partition::kTransactionVersion;
+
+  std::int64_t producer_id = -1;
+  OffsetProducer producer;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("producer_id", self.producer_id);
+    field("producer", self.producer);
+  }
+};
+
+using CoordinatorChange =
+    std::variant<GroupChanged, OffsetsCommitted, GroupDeleted, HourElapsed, OffsetsDeleted,
+                 MemberSynced, TransactionChanged, OffsetProducerChanged>;
 // The body of an entry.
 using CoordinatorCommand = std::vector<CoordinatorChange>;
 
+template <typename Value>
+struct DatedValue {
+  Value value;
+  // The hour_count at its last change.
+  std::uint32_t change_hour = 0;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("value", self.value);
+    field("change_hour", self.change_hour);
+  }
+};
+
+struct TransactionSnapshot {
+  // The number of HourElapsed changes since the first row.
+  std::uint32_t hour_count = 0;
+  std::map<std::string, DatedValue<TransactionRecord>> records;
+  std::map<std::int64_t, DatedValue<OffsetProducer>> offset_producers;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("hour_count", self.hour_count);
+    field("records", self.records);
+    field("offset_producers", self.offset_producers);
+  }
+};
+
 struct CoordinatorSnapshot {
   std::map<std::string, StoredGroup> groups;
+  TransactionSnapshot transactions;
 
-  static void visit_fields(auto& self, auto& field) { field("groups", self.groups); }
+  static void visit_fields(auto& self, auto& field) {
+    field("groups", self.groups);
+    field("transactions", self.transactions, Feature::kTransactions);
+  }
 };
 
 }  // namespace vrlog::kafka

@@ -5,6 +5,7 @@
 #include "kafka/handlers/current_metadata.h"
 #include "kafka/handlers/handlers.h"
 #include "kafka/handlers/metadata_builder.h"
+#include "kafka/handlers/transaction_client.h"
 #include "partition/initial_epoch.h"
 
 namespace vrlog::kafka {
@@ -177,11 +178,7 @@ void handle_request(const CallPointer& call, const DescribeClusterRequest& reque
 }
 
 void handle_request(const CallPointer& call, const InitProducerIdRequest& request) {
-  if (request.transactional_id) {
-    return call->send_response<InitProducerIdRequest>(
-        {.error = request.transactional_id->empty() ? kInvalidRequest
-                                                    : kTransactionalIdAuthorizationFailed});
-  }
+  if (request.transactional_id) return initialize_transactional_producer(call, request);
   call->is_repeatable = true;
   if (call->context.has_write_grant(call->user_name)) return send_producer_id(call);
   // Clients treat the refusal as fatal, so it must not precede a confirmed grant.

@@ -27,7 +27,11 @@ inline bool is_missing_topic(const Backend& backend, std::string_view name) {
 // query has the partitions of one topic, and for the second function its name.
 bool lacks_partition(const TopicInfo& topic, const auto& query) {
   return std::ranges::any_of(query.partitions, [&](const auto& partition) {
-    return std::cmp_greater_equal(partition.index, topic.partition_count);
+    if constexpr (requires { partition.index; }) {
+      return std::cmp_greater_equal(partition.index, topic.partition_count);
+    } else {
+      return std::cmp_greater_equal(partition, topic.partition_count);
+    }
   });
 }
 

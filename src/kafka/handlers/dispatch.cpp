@@ -24,8 +24,10 @@ using AdminRequests =
                          ElectLeadersRequest, DescribeAclsRequest, CreateAclsRequest,
                          DeleteAclsRequest, DescribeUserScramCredentialsRequest,
                          AlterUserScramCredentialsRequest>;
-using PartitionRequests = boost::mp11::mp_list<ListOffsetsRequest, OffsetForLeaderEpochRequest,
-                                               OffsetCommitRequest, OffsetDeleteRequest>;
+using PartitionRequests =
+    boost::mp11::mp_list<ListOffsetsRequest, OffsetForLeaderEpochRequest, OffsetCommitRequest,
+                         OffsetDeleteRequest, AddPartitionsToTxnRequest, TxnOffsetCommitRequest,
+                         DescribeProducersRequest>;
 // Their handlers take only the user's rights from it.
 using OtherChanges =
     boost::mp11::mp_list<CreateTopicsRequest, AlterClientQuotasRequest, DeleteGroupsRequest>;

@@ -10,6 +10,7 @@
 #include "kafka/handlers/coordinator_client.h"
 #include "kafka/handlers/current_metadata.h"
 #include "kafka/handlers/handlers.h"
+#include "kafka/handlers/transaction_client.h"
 #include "kafka/protocol/utf8.h"
 
 // Every node serves every consumer group, by forwarding. Several clients rejoin their group after
@@ -20,32 +21,14 @@ namespace {
 using namespace protocol;
 
 constexpr std::size_t kMaxOffsetMetadataSize = 4096;
-constexpr std::size_t kMaxGroupIdSize = 1024;
 constexpr Duration kCreationPollInterval = 20ms;
 constexpr int kMaxCreationPollCount = 250;
 // A coordinator learns of a restored topic within milliseconds.
 constexpr int kMaxCommitAttemptCount = 25;
+// They take about 100 ms, like the back-off of a client.
+constexpr int kMaxStableAttemptCount = 14;
 constexpr std::int8_t kGroupKeyType = 0;
 constexpr std::int8_t kTransactionKeyType = 1;
-
-tl::expected<GroupId, KafkaError> locate_group(const Call& call, Right right,
-                                               std::string_view group_id) {
-  if (is_deleted_copy(group_id)) {
-    if (right != Right::kDescribe) return tl::unexpected(kInvalidGroupId);
-    group_id = parse_copy_id(group_id).group_id;
-    // The stored ID of an earlier copy would bypass the rights of its group.
-    if (is_deleted_copy(group_id)) return tl::unexpected(kInvalidGroupId);
-  }
-  if (!call.has_right(right, ResourceKind::kGroup, group_id)) {
-    ++call.context.statistics.denied_access_count;
-    return tl::unexpected(kGroupAuthorizationFailed);
-  }
-  if (call.is_right_unconfirmed(right)) return tl::unexpected(kCoordinatorLoadInProgress);
-  if (group_id.size() > kMaxGroupIdSize) return tl::unexpected(kInvalidGroupId);
-  const std::uint32_t partition_count = call.context.backend.get_coordinator_partition_count();
-  if (partition_count == 0) return tl::unexpected(kCoordinatorNotAvailable);
-  return get_coordinator_partition(group_id, partition_count);
-}
 
 // Passes the coordinator's response to on_response, or one that has only an error.
 template <typename Query>
@@ -136,9 +119,11 @@ void relay_join(const CallPointer& call, const JoinQuery& query, int poll_count)
 }
 
 // The first request in a cluster's life waits here until the coordinator partitions exist.
-void find_coordinator(const CallPointer& call, const std::string& group_id, int poll_count) {
+void find_coordinator(const CallPointer& call, const FindCoordinatorRequest& request,
+                      int poll_count) {
   Backend& backend = call->context.backend;
-  const auto partition = locate_group(*call, Right::kDescribe, group_id);
+  const auto locate_key = request.key_type == kGroupKeyType ? locate_group : locate_transaction;
+  const auto partition = locate_key(*call, Right::kDescribe, request.key);
   FindCoordinatorResponse response{.error =
                                        partition ? kCoordinatorNotAvailable : partition.error()};
   if (const auto leader = partition ? backend.find_broker(call->context.migration.choose_leader(
@@ -151,7 +136,7 @@ void find_coordinator(const CallPointer& call, const std::string& group_id, int 
     return call->send_response<FindCoordinatorRequest>(response);
   }
   call->start_timer(kCreationPollInterval,
-                    [=] { find_coordinator(call, group_id, poll_count + 1); });
+                    [=] { find_coordinator(call, request, poll_count + 1); });
 }
 
 // Returns the partitions of offsets whose topics still exist and are visible to the user.
@@ -203,9 +188,11 @@ OffsetFetchResponse build_offsets(const Call& call, const TopicList<std::int32_t
         offset = found->second;
         offset.leader_epoch = get_visible_epoch(*access.topic, offset.leader_epoch);
       }
-      response.topics.back().partitions.push_back({index, offset.offset, offset.leader_epoch,
-                                                   std::move(offset.metadata),
-                                                   is_denied ? access.error : response.error});
+      KafkaError error = is_denied ? access.error : response.error;
+      if (error == kNoError && committed.unstable_partitions.contains(access.get_group(index)))
+        error = kUnstableOffsetCommit;
+      response.topics.back().partitions.push_back(
+          {index, offset.offset, offset.leader_epoch, std::move(offset.metadata), error});
     }
   }
   replace_invalid_utf8(response);
@@ -244,6 +231,37 @@ void send_offsets(const CallPointer& call, const std::string& group_id,
   });
 }
 
+bool names_partition(const Call& call, const OffsetFetchRequest& request, GroupId partition) {
+  if (!request.topics) return true;
+  const TopicInfo* known = call.context.backend.find_topic_by_id(partition.topic);
+  return known != nullptr && std::ranges::any_of(*request.topics, [&](const auto& topic) {
+           return topic.name == known->name &&
+                  std::ranges::count(topic.partitions, partition.partition) > 0;
+         });
+}
+
+void fetch_offsets(const CallPointer& call, const OffsetFetchRequest& request, int attempt_count) {
+  OffsetsQuery query{request.group_id};
+  if (request.topics &&
+      has_feature(call->context.backend.get_format_version(), Feature::kOffsetQueryIndexes)) {
+    for (const auto& topic : *request.topics)
+      query.partition_indexes.insert(topic.partitions.begin(), topic.partitions.end());
+  }
+  query_group(call, Right::kDescribe, std::move(query), [=](OffsetsResponse committed) {
+    std::erase_if(committed.unstable_partitions, [&](GroupId partition) {
+      return !request.requires_stable || !names_partition(*call, request, partition);
+    });
+    // A transaction whose client has its answer ends here a moment later.
+    if (!committed.unstable_partitions.empty() && attempt_count < kMaxStableAttemptCount) {
+      return call->start_timer(attempt_count * 1ms,
+                               [=] { fetch_offsets(call, request, attempt_count + 1); });
+    }
+    // A request for all partitions must report these too.
+    for (const GroupId partition : committed.unstable_partitions) committed.offsets[partition] = {};
+    send_offsets(call, request.group_id, request.topics, std::move(committed));
+  });
+}
+
 void commit_offsets(const CallPointer& call, const OffsetCommitRequest& request, int attempt_count);
 
 // Either this node or the coordinator has missed a change of one of the topics.
@@ -255,14 +273,13 @@ void repeat_commit(const CallPointer& call, int attempt_count) {
   });
 }
 
-void commit_offsets(const CallPointer& call, const OffsetCommitRequest& request,
-                    int attempt_count) {
+// Returns the query for the valid offsets of request, and adds each partition's error to response.
+CommitQuery make_commit_query(const Call& call, const auto& request, auto& response) {
   CommitQuery query{{request.group_id}, request.generation, request.member_id, request.instance_id};
-  OffsetCommitResponse response;
   for (const auto& topic : request.topics) {
-    const TopicAccess access = call->access_topic(Right::kRead, topic.name);
+    const TopicAccess access = call.access_topic(Right::kRead, topic.name);
     response.topics.push_back({topic.name});
-    for (const OffsetCommitPartition& commit : topic.partitions) {
+    for (const auto& commit : topic.partitions) {
       KafkaError error = access.check_partition(commit.index);
       if (error == kNoError && commit.metadata.size() > kMaxOffsetMetadataSize) {
         error = kOffsetMetadataTooLarge;
@@ -275,15 +292,26 @@ void commit_offsets(const CallPointer& call, const OffsetCommitRequest& request,
                                                        commit.metadata};
     }
   }
+  return query;
+}
+
+void set_commit_error(TopicList<PartitionError>& topics, KafkaError error) {
+  for (auto& topic : topics) {
+    for (PartitionError& partition : topic.partitions) {
+      if (partition.error == kNoError || error == kGroupAuthorizationFailed)
+        partition.error = error;
+    }
+  }
+}
+
+void commit_offsets(const CallPointer& call, const OffsetCommitRequest& request,
+                    int attempt_count) {
+  OffsetCommitResponse response;
+  CommitQuery query = make_commit_query(*call, request, response);
   auto on_response = [=, response = std::move(response)](VersionResponse result) mutable {
     if (result.error == kDeletedTopicId && attempt_count < kMaxCommitAttemptCount)
       return call->start_timer(kCreationPollInterval, [=] { repeat_commit(call, attempt_count); });
-    for (auto& topic : response.topics) {
-      for (PartitionError& partition : topic.partitions) {
-        if (partition.error == kNoError || result.error == kGroupAuthorizationFailed)
-          partition.error = result.error;
-      }
-    }
+    set_commit_error(response.topics, result.error);
     call->send_response<OffsetCommitRequest>(response);
   };
   query_group(call, Right::kRead, std::move(query), std::move(on_response));
@@ -303,37 +331,22 @@ void send_deleted_offsets(const CallPointer& call, const ChangeLog& log,
   call->send_response<OffsetDeleteRequest>(response);
 }
 
-// Returns the node that lists the groups of partition. It does not depend on the leader, so a
-// handover between the answers of two brokers omits no group.
-NodeId choose_listing_node(ServerContext& context, GroupId partition) {
-  const PartitionInfo info = context.backend.describe_partition(partition);
-  if (info.is_primary_disconnected) return info.leader;
-  // Until it has handed back, clients may lack the returned replica in their lists of brokers.
-  if (info.leader == context.options.node_id && info.can_preferred_replica_lead) return info.leader;
-  const auto node = std::ranges::find_if(info.replicas, [&](NodeId replica) {
-    return std::ranges::count(info.offline_replicas, replica) == 0 &&
-           (!context.migration.get_avoided_nodes().contains(replica) ||
-            context.backend.was_peer_silent(replica));
-  });
-  if (node == info.replicas.end()) return {};
-  // This node's Metadata omits a silent replica, but the nodes that hear it leave its groups to it.
-  return context.backend.was_peer_silent(*node) ? NodeId{} : *node;
-}
-
 }  // namespace
 
 void handle_request(const CallPointer& call, const FindCoordinatorRequest& request) {
   if (request.key_type != kGroupKeyType && request.key_type != kTransactionKeyType) {
     return call->send_response<FindCoordinatorRequest>({.error = kInvalidRequest});
   }
-  if (request.key_type == kTransactionKeyType) {
-    // Clients retry every other error until their timeout.
-    return call->send_response<FindCoordinatorRequest>(
-        {.error = kTransactionalIdAuthorizationFailed,
-         .error_message = "vrlog does not support transactions"});
-  }
   call->is_repeatable = true;
-  find_coordinator(call, request.key, 0);
+  if (request.key_type == kGroupKeyType || find_transaction_refusal(call->context).empty())
+    return find_coordinator(call, request, 0);
+  // Clients retry every other error until their timeout, so this one must not precede a finalize.
+  wait_for_current_metadata(call, kMetadataSyncTimeout, [call, request] {
+    const std::string_view refusal = find_transaction_refusal(call->context);
+    if (refusal.empty()) return find_coordinator(call, request, 0);
+    call->send_response<FindCoordinatorRequest>(
+        {.error = kTransactionalIdAuthorizationFailed, .error_message = std::string(refusal)});
+  });
 }
 
 void handle_request(const CallPointer& call, const JoinGroupRequest& request) {
@@ -374,16 +387,27 @@ void handle_request(const CallPointer& call, const OffsetCommitRequest& request)
   commit_offsets(call, request, 1);
 }
 
+void handle_request(const CallPointer& call, const TxnOffsetCommitRequest& request) {
+  PartitionErrorsResponse response;
+  TransactionalCommitQuery query{make_producer_query(*call, request),
+                                 make_commit_query(*call, request, response)};
+  auto on_response = [call,
+                      response = std::move(response)](const TransactionResponse& result) mutable {
+    if (!call->is_active()) return;
+    set_commit_error(response.topics, record_producer_response(*call, result));
+    call->send_response<TxnOffsetCommitRequest>(response);
+  };
+  const auto partition = locate_transaction(*call, Right::kWrite, request.transactional_id)
+                             .and_then([&](GroupId /*coordinator*/) {
+                               return locate_group(*call, Right::kRead, request.group_id);
+                             });
+  if (!partition) return on_response({partition.error()});
+  query_partition(*call, *partition, {}, std::move(query), std::move(on_response));
+}
+
 void handle_request(const CallPointer& call, const OffsetFetchRequest& request) {
   call->is_repeatable = true;
-  OffsetsQuery query{request.group_id};
-  if (request.topics &&
-      has_feature(call->context.backend.get_format_version(), Feature::kOffsetQueryIndexes)) {
-    for (const auto& topic : *request.topics)
-      query.partition_indexes.insert(topic.partitions.begin(), topic.partitions.end());
-  }
-  query_group(call, Right::kDescribe, std::move(query),
-              std::bind_front(send_offsets, call, request.group_id, request.topics));
+  fetch_offsets(call, request, 1);
 }
 
 void handle_request(const CallPointer& call, const OffsetDeleteRequest& request) {
@@ -415,7 +439,6 @@ void handle_request(const CallPointer& call, const DeleteGroupsRequest& request)
   query_named_groups<DeleteQuery>(call, Right::kAdminister, request);
 }
 
-// Clients ask every broker and concatenate the answers, so each partition has one that lists it.
 void handle_request(const CallPointer& call, const ListGroupsRequest& request) {
   constexpr const char* kGroupType = "classic";
   const auto is_supported = [](const std::string& type) {
@@ -423,29 +446,17 @@ void handle_request(const CallPointer& call, const ListGroupsRequest& request) {
   };
   if (!request.types.empty() && std::ranges::none_of(request.types, is_supported))
     return call->send_response<ListGroupsRequest>({});
-  const ListGroupsRequest query{.states = request.states};
-  Backend& backend = call->context.backend;
   const auto response = std::make_shared<PartialResponse<ListGroupsRequest>>(call);
-  // Another replica may have listed the same groups for this client.
-  if (backend.has_lost_coordinator_in_pause()) response->message.error = kCoordinatorLoadInProgress;
-  for (std::uint32_t index = 0; index < backend.get_coordinator_partition_count(); ++index) {
-    const GroupId partition{kConsumerGroupTopic, index};
-    const NodeId node = choose_listing_node(call->context, partition);
-    if (node == NodeId{}) response->message.error = kCoordinatorNotAvailable;
-    if (node != call->context.options.node_id) continue;
-    response->start_part();
-    query_partition(*call, partition, {}, query, [call, response](ListGroupsResponse part) {
-      if (part.error != kNoError) response->message.error = kCoordinatorNotAvailable;
-      for (ListedGroup& group : part.groups) {
-        if (!call->has_right(Right::kDescribe, ResourceKind::kGroup, group.group_id)) continue;
-        group.type = kGroupType;
-        replace_invalid_utf8(group);
-        response->message.groups.push_back(std::move(group));
-      }
-      response->finish_part();
-    });
-  }
-  response->finish_part();
+  query_listed_partitions(
+      call, response, ListGroupsRequest{.states = request.states},
+      [call, response](ListGroupsResponse& part) {
+        for (ListedGroup& group : part.groups) {
+          if (!call->has_right(Right::kDescribe, ResourceKind::kGroup, group.group_id)) continue;
+          group.type = kGroupType;
+          replace_invalid_utf8(group);
+          response->message.groups.push_back(std::move(group));
+        }
+      });
 }
 
 }  // namespace vrlog::kafka

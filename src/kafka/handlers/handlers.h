@@ -32,6 +32,18 @@ void handle_request(const CallPointer& call, const protocol::OffsetDeleteRequest
 void handle_request(const CallPointer& call, const protocol::DescribeGroupsRequest& request);
 void handle_request(const CallPointer& call, const protocol::ListGroupsRequest& request);
 void handle_request(const CallPointer& call, const protocol::DeleteGroupsRequest& request);
+void handle_request(const CallPointer& call, const protocol::TxnOffsetCommitRequest& request);
+
+// transaction_handlers.cpp
+void handle_request(const CallPointer& call, const protocol::AddPartitionsToTxnRequest& request);
+void handle_request(const CallPointer& call, const protocol::AddOffsetsToTxnRequest& request);
+void handle_request(const CallPointer& call, const protocol::EndTxnRequest& request);
+
+// transaction_admin_handlers.cpp
+void handle_request(const CallPointer& call, const protocol::DescribeProducersRequest& request);
+void handle_request(const CallPointer& call, const protocol::WriteTxnMarkersRequest& request);
+void handle_request(const CallPointer& call, const protocol::DescribeTransactionsRequest& request);
+void handle_request(const CallPointer& call, const protocol::ListTransactionsRequest& request);
 
 // topic_handlers.cpp
 void handle_request(const CallPointer& call, const protocol::CreateTopicsRequest& request);

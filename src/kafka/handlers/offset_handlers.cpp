@@ -13,7 +13,9 @@ using namespace protocol;
 
 partition::ListOffsetRequest make_query(const ListOffsetsPartition& query) {
   return {.timestamp =
-              query.timestamp == kEarliestLocalTimestamp ? kEarliestTimestamp : query.timestamp};
+              query.timestamp == kEarliestLocalTimestamp ? kEarliestTimestamp : query.timestamp,
+          .isolation = query.is_read_committed ? partition::Isolation::kCommitted
+                                               : partition::Isolation::kUnknown};
 }
 
 partition::EpochEndRequest make_query(const EpochPartition& query) {
@@ -210,7 +212,13 @@ void query_partitions(const CallPointer& call, const Request& request,
 }  // namespace
 
 void handle_request(const CallPointer& call, const ListOffsetsRequest& request) {
-  query_partitions(call, request);
+  if (call->context.choose_isolation(request.isolation_level) != partition::Isolation::kCommitted)
+    return query_partitions(call, request);
+  ListOffsetsRequest committed_request = request;
+  for (auto& topic : committed_request.topics) {
+    for (ListOffsetsPartition& query : topic.partitions) query.is_read_committed = true;
+  }
+  query_partitions(call, committed_request);
 }
 
 void handle_request(const CallPointer& call, const OffsetForLeaderEpochRequest& request) {

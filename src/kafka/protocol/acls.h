@@ -10,6 +10,7 @@ inline constexpr std::int8_t kAclAny = 1;
 inline constexpr std::int8_t kAclTopic = 2;
 inline constexpr std::int8_t kAclGroup = 3;
 inline constexpr std::int8_t kAclCluster = 4;
+inline constexpr std::int8_t kAclTransactionalId = 5;
 
 // Only in a filter: every pattern that applies to the filter's resource name.
 inline constexpr std::int8_t kAclMatch = 2;

@@ -53,8 +53,13 @@ using KafkaError = StrongInteger<struct KafkaErrorTag, std::int16_t>;
   ERROR(OutOfOrderSequenceNumber, 45, false)           \
   ERROR(DuplicateSequenceNumber, 46, false)            \
   ERROR(InvalidProducerEpoch, 47, false)               \
+  ERROR(InvalidTransactionState, 48, false)            \
+  ERROR(InvalidProducerIdMapping, 49, false)           \
+  ERROR(InvalidTransactionTimeout, 50, false)          \
+  ERROR(ConcurrentTransactions, 51, true)              \
   ERROR(TransactionalIdAuthorizationFailed, 53, false) \
   ERROR(SecurityDisabled, 54, false)                   \
+  ERROR(OperationNotAttempted, 55, false)              \
   ERROR(StorageError, 56, true)                        \
   ERROR(SaslAuthenticationFailed, 58, false)           \
   ERROR(UnknownProducerId, 59, false)                  \
@@ -73,10 +78,13 @@ using KafkaError = StrongInteger<struct KafkaErrorTag, std::int16_t>;
   ERROR(ElectionNotNeeded, 84, true)                   \
   ERROR(GroupSubscribedToTopic, 86, false)             \
   ERROR(InvalidRecord, 87, false)                      \
+  ERROR(UnstableOffsetCommit, 88, true)                \
+  ERROR(ProducerFenced, 90, false)                     \
   ERROR(ResourceNotFound, 91, false)                   \
   ERROR(DuplicateResource, 92, false)                  \
   ERROR(UnacceptableCredential, 93, false)             \
   ERROR(UnknownTopicId, 100, true)                     \
+  ERROR(TransactionalIdNotFound, 105, false)           \
   ERROR(MismatchedEndpointType, 114, false)            \
   ERROR(UnsupportedEndpointType, 115, false)           \
   ERROR(RebootstrapRequired, 129, false)

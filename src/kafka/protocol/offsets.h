@@ -41,6 +41,8 @@ struct ListOffsetsPartition {
   std::int32_t index = 0;
   std::int32_t current_leader_epoch = -1;
   std::int64_t timestamp = kLatestTimestamp;
+  // The server's copy of ListOffsetsRequest::isolation_level. It is not encoded.
+  bool is_read_committed = false;
 
   static void visit_fields(auto& self, auto& field) {
     field("index", self.index);

@@ -16,6 +16,8 @@
 #include "kafka/protocol/replica_admin.h"
 #include "kafka/protocol/sasl.h"
 #include "kafka/protocol/topic_admin.h"
+#include "kafka/protocol/transaction_admin.h"
+#include "kafka/protocol/transactions.h"
 
 namespace vrlog::kafka::protocol {
 
@@ -30,7 +32,10 @@ using Requests = boost::mp11::mp_list<
     DeleteGroupsRequest, OffsetDeleteRequest, IncrementalAlterConfigsRequest,
     DescribeClientQuotasRequest, AlterClientQuotasRequest, DescribeClusterRequest,
     DescribeAclsRequest, CreateAclsRequest, DeleteAclsRequest, DescribeLogDirsRequest,
-    ElectLeadersRequest, DescribeUserScramCredentialsRequest, AlterUserScramCredentialsRequest>;
+    ElectLeadersRequest, DescribeUserScramCredentialsRequest, AlterUserScramCredentialsRequest,
+    AddPartitionsToTxnRequest, AddOffsetsToTxnRequest, EndTxnRequest, TxnOffsetCommitRequest,
+    WriteTxnMarkersRequest, DescribeProducersRequest, DescribeTransactionsRequest,
+    ListTransactionsRequest>;
 
 // Calls callback(std::type_identity<Request>) for each of Requests.
 void for_each_request_type(auto callback) {

@@ -20,7 +20,7 @@ struct ScramVerifier {
   std::string server_key;
 };
 
-enum class ResourceKind : std::uint8_t { kTopic, kGroup, kCluster };
+enum class ResourceKind : std::uint8_t { kTopic, kGroup, kCluster, kTransactionalId };
 
 enum class Right : std::uint8_t { kDescribe, kRead, kWrite, kAdminister, kCreate };
 
@@ -33,7 +33,7 @@ struct Grant {
   // Denies right instead, whatever other grants allow.
   bool is_denied = false;
 
-  // A right on the cluster, other than kDescribe, also applies to its topics and groups.
+  // A right on the cluster, other than kDescribe, also applies to every other resource.
   bool applies_to(ResourceKind other_kind) const {
     return kind == other_kind || (kind == ResourceKind::kCluster && right != Right::kDescribe);
   }

@@ -17,12 +17,16 @@ std::int8_t to_resource_type(ResourceKind kind) {
 }
 
 std::optional<ResourceKind> find_resource_kind(std::int8_t resource_type) {
-  if (resource_type < kAclTopic || resource_type > kAclCluster) return std::nullopt;
+  if (resource_type < kAclTopic || resource_type > kAclTransactionalId) return std::nullopt;
   return static_cast<ResourceKind>(resource_type - kAclTopic);
 }
 
 std::vector<std::int8_t> list_operations(ResourceKind kind, Right right) {
   using Operations = std::vector<std::int8_t>;
+  if (kind == ResourceKind::kTransactionalId) {
+    if (right == Right::kWrite) return {kAclWrite};
+    return right == Right::kDescribe ? Operations{kAclDescribe} : Operations{};
+  }
   const auto select_for_kind = [kind](Operations topic, Operations group, Operations cluster) {
     if (kind == ResourceKind::kTopic) return topic;
     return kind == ResourceKind::kGroup ? std::move(group) : std::move(cluster);
@@ -134,7 +138,8 @@ std::string get_user_name(const std::string& principal) {
 
 std::vector<Acl> list_equivalent_acls(const std::string& user_name, const Grant& grant) {
   std::vector<Acl> acls;
-  for (const auto kind : {ResourceKind::kTopic, ResourceKind::kGroup, ResourceKind::kCluster}) {
+  for (const auto kind : {ResourceKind::kTopic, ResourceKind::kGroup, ResourceKind::kCluster,
+                          ResourceKind::kTransactionalId}) {
     // In Kafka too, CREATE on the cluster applies to every topic.
     if (!grant.applies_to(kind) || (grant.right == Right::kCreate && grant.kind != kind)) continue;
     Acl acl{.resource_type = to_resource_type(kind),
@@ -180,7 +185,7 @@ Result<std::string> parse_acl_user(const Acl& acl) {
   if (!acl.principal.starts_with(kUserPrefix))
     return refuse_acl("the principal must be \"User:\" and a user name or \"*\"");
   if (!find_resource_kind(acl.resource_type))
-    return refuse_acl("the resource type must be TOPIC, GROUP or CLUSTER");
+    return refuse_acl("the resource type must be TOPIC, GROUP, CLUSTER or TRANSACTIONAL_ID");
   if (acl.pattern_type != kAclLiteral && acl.pattern_type != kAclPrefixed)
     return refuse_acl("the pattern type must be LITERAL or PREFIXED");
   if (acl.resource_name.empty()) return refuse_acl("the resource name is empty");
@@ -215,7 +220,7 @@ bool matches_filter(const AclFilter& filter, const Acl& acl, const std::set<Acl>
 }
 
 std::string describe_acls(const std::vector<Acl>& acls) {
-  constexpr std::array kKindNames{"topic", "group", "cluster"};
+  constexpr std::array kKindNames{"topic", "group", "cluster", "transactional ID"};
   std::string text;
   for (const Acl& acl : acls) {
     text += fmt::format(

@@ -5,7 +5,8 @@
 namespace vrlog::kafka {
 
 void RestrictedResources::add_grant(const Grant& grant) {
-  for (const auto kind : {ResourceKind::kTopic, ResourceKind::kGroup, ResourceKind::kCluster}) {
+  for (const auto kind : {ResourceKind::kTopic, ResourceKind::kGroup, ResourceKind::kCluster,
+                          ResourceKind::kTransactionalId}) {
     if (grant.is_denied || !grant.applies_to(kind)) continue;
     Patterns& patterns = patterns_.at(static_cast<std::size_t>(kind));
     (grant.is_exact ? patterns.names : patterns.prefixes).insert(grant.pattern);

@@ -24,7 +24,7 @@ class RestrictedResources {
   };
 
   // By ResourceKind.
-  std::array<Patterns, 3> patterns_;
+  std::array<Patterns, 4> patterns_;
 };
 
 }  // namespace vrlog::kafka

@@ -30,7 +30,7 @@ AssignmentFollower::AssignmentFollower(const Dependencies& dependencies, const R
                                        storage::RecoveredShard& recovered)
     : dependencies_(dependencies),
       founding_proof_(resources.founding_proof),
-      coordinator_type_(resources.loop,
+      coordinator_type_(resources.loop, dependencies.router,
                         std::bind_front(&AssignmentFollower::get_topic_status, this)),
       replicas_({.options = dependencies.options,
                  .network = dependencies.network,

@@ -12,7 +12,7 @@ Result<std::unique_ptr<vsr::StateMachine>> ControlGroupType::create_machine(
 
 Result<std::unique_ptr<vsr::StateMachine>> CoordinatorGroupType::create_machine(
     const replica::MachineArguments& arguments) const {
-  return kafka::create_coordinator(loop_, arguments.host,
+  return kafka::create_coordinator(loop_, arguments.host, router_,
                                    std::bind_front(get_topic_status_, arguments.group));
 }
 

@@ -26,14 +26,16 @@ class CoordinatorGroupType final : public replica::GroupType {
   // Returns the status of a topic as the coordinator of a group must see it.
   using StatusLookup = std::function<kafka::TopicStatus(GroupId, TopicId)>;
 
-  CoordinatorGroupType(io::EventLoop& loop, StatusLookup get_topic_status)
-      : loop_(loop), get_topic_status_(std::move(get_topic_status)) {}
+  CoordinatorGroupType(io::EventLoop& loop, vsr::RequestRouter& router,
+                       StatusLookup get_topic_status)
+      : loop_(loop), router_(router), get_topic_status_(std::move(get_topic_status)) {}
 
   Result<std::unique_ptr<vsr::StateMachine>> create_machine(
       const replica::MachineArguments& arguments) const override;
 
  private:
   io::EventLoop& loop_;
+  vsr::RequestRouter& router_;
   StatusLookup get_topic_status_;
 };
 

@@ -199,6 +199,8 @@ std::vector<Setting> bind_client_settings(NodeConfig& config) {
        "Each shard's limit on incomplete requests and, separately, on uncommitted appends."},
       {"output_buffer_size", bind_size(kafka.output_budget, kMiB, kTiB),
        "Each shard's limit on responses that clients have not read."},
+      {"enable_transactions", bind_boolean(kafka.allows_transactions),
+       "Whether transactional producers can start on this node."},
       {"authentication_timeout", bind_duration(kafka.authentication_timeout, 100ms),
        "The time that a Kafka connection has to authenticate."},
       {"incomplete_request_timeout", bind_duration(kafka.incomplete_request_timeout, 100ms),

@@ -110,7 +110,7 @@ class LocalRouter : public vsr::RequestRouter {
 
   std::unique_ptr<vsr::StateMachine> make_coordinator(Replica& replica) {
     return create_coordinator(
-        loop_, replica.host,
+        loop_, replica.host, *this,
         [this](TopicId topic) {
           return deleted_topics.contains(topic) ? TopicStatus::kRemoved : TopicStatus::kLive;
         },

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <list>
+
+#include "base/lifetime.h"
+#include "kafka/coordinator/coordinator_state.h"
+#include "kafka/coordinator/queries.h"
+#include "kafka/coordinator/reply_queue.h"
+
+namespace vrlog::kafka {
+
+// Holds back the offsets that a transaction commits in the groups of one coordinator partition,
+// until that transaction ends. It runs on the primary.
+class OffsetParticipant {
+ public:
+  OffsetParticipant(const CoordinatorState& state, std::list<CoordinatorChange>& changes,
+                    ReplyQueue& replies)
+      : state_(state), changes_(changes), replies_(replies) {}
+
+  // max_size limits the encoded offsets of one transaction.
+  TransactionResponse admit_commit(const TransactionalCommitQuery& query,
+                                   std::size_t max_size) const;
+  // query is admitted, and has its origin.
+  void store_commit(const TransactionalCommitQuery& query);
+  // Passes each commit of a transaction that update commits to publish_commit.
+  void execute_update(const partition::TransactionUpdate& update,
+                      absl::FunctionRef<void(OffsetsCommitted)> publish_commit);
+  // Removes the partitions of offsets, or all if that is null, from the open transactions.
+  void discard_offsets(const std::string& group_id, const OffsetMap* offsets);
+  // Reads the applied state.
+  std::set<GroupId> list_unstable_partitions(const std::string& group_id) const;
+  bool is_idle() const;
+  void stop_leading();
+
+ private:
+  struct ProposedProducer {
+    OffsetProducer producer;
+    std::size_t unapplied_count = 0;
+  };
+
+  // Includes the proposed changes. An unknown producer has the initial state.
+  OffsetProducer get_producer(std::int64_t producer_id) const;
+  void store_producer(std::int64_t producer_id, OffsetProducer producer);
+
+  const CoordinatorState& state_;
+  std::list<CoordinatorChange>& changes_;
+  ReplyQueue& replies_;
+  std::map<std::int64_t, ProposedProducer> proposed_;
+  // Ends with each period of leading.
+  std::optional<Lifetime> lifetime_{std::in_place};
+};
+
+}  // namespace vrlog::kafka

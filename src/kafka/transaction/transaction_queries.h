@@ -1,0 +1,120 @@
+#pragma once
+
+#include "kafka/protocol/transaction_admin.h"
+#include "kafka/transaction/transaction_record.h"
+
+// The queries about a transactional ID. Each is safe to repeat and to reorder.
+namespace vrlog::kafka {
+
+// The sender must repeat the InitQuery with a new_producer_id. This error never reaches a client.
+inline constexpr protocol::KafkaError kNeedsProducerId = protocol::kUnknownProducerId;
+
+struct TransactionResponse {
+  static constexpr FormatVersion kFirstVersion = partition::kTransactionVersion;
+
+  protocol::KafkaError error;
+  // Unless it is 0, the Sender::proven_version for a retry of the request.
+  std::uint64_t fence_version = 0;
+  // For an InitQuery.
+  ProducerIdentity producer;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("error", self.error);
+    field("fence_version", self.fence_version);
+    field("producer", self.producer);
+  }
+};
+
+struct ProducerQuery {
+  static constexpr FormatVersion kFirstVersion = partition::kTransactionVersion;
+  using Response = TransactionResponse;
+
+  std::string transactional_id;
+  ProducerIdentity producer;
+  partition::Sender sender;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("transactional_id", self.transactional_id);
+    field("producer", self.producer);
+    field("sender", self.sender);
+  }
+};
+
+struct InitQuery : ProducerQuery {
+  std::int32_t timeout_ms = 0;
+  std::optional<std::int64_t> new_producer_id;
+
+  static void visit_fields(auto& self, auto& field) {
+    ProducerQuery::visit_fields(self, field);
+    field("timeout_ms", self.timeout_ms);
+    field("new_producer_id", self.new_producer_id);
+  }
+};
+
+struct AddParticipantsQuery : ProducerQuery {
+  std::set<GroupId> participants;
+
+  static void visit_fields(auto& self, auto& field) {
+    ProducerQuery::visit_fields(self, field);
+    field("participants", self.participants);
+  }
+};
+
+struct EndQuery : ProducerQuery {
+  bool is_commit = false;
+
+  static void visit_fields(auto& self, auto& field) {
+    ProducerQuery::visit_fields(self, field);
+    field("is_commit", self.is_commit);
+  }
+};
+
+// Aborts an operator's choice of transaction, if it is open. After a success, every participant
+// that the coordinator knows has ended that transaction.
+struct AbortQuery : ProducerQuery {
+  std::uint64_t number = 0;
+
+  static void visit_fields(auto& self, auto& field) {
+    ProducerQuery::visit_fields(self, field);
+    field("number", self.number);
+  }
+};
+
+// From a transaction's coordinator to that of a consumer group.
+struct UpdateQuery : partition::TransactionUpdate {
+  using Response = TransactionResponse;
+};
+
+struct TransactionDescription {
+  static constexpr FormatVersion kFirstVersion = partition::kTransactionVersion;
+
+  protocol::KafkaError error;
+  TransactionRecord record;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("error", self.error);
+    field("record", self.record);
+  }
+};
+
+struct DescribeTransactionQuery {
+  static constexpr FormatVersion kFirstVersion = partition::kTransactionVersion;
+  using Response = TransactionDescription;
+
+  std::string transactional_id;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("transactional_id", self.transactional_id);
+  }
+};
+
+struct TransactionList : protocol::ListTransactionsResponse {
+  static constexpr FormatVersion kFirstVersion = partition::kTransactionVersion;
+};
+
+struct ListTransactionsQuery : protocol::ListTransactionsRequest {
+  static constexpr FormatVersion kFirstVersion = partition::kTransactionVersion;
+  using Response = TransactionList;
+};
+
+}  // namespace vrlog::kafka

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "base/ids.h"
+#include "partition/transaction_protocol.h"
+
+// What a coordinator partition stores about a transactional ID.
+namespace vrlog::kafka {
+
+struct ProducerIdentity {
+  std::int64_t producer_id = -1;
+  std::int16_t epoch = -1;
+
+  bool operator==(const ProducerIdentity&) const = default;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("producer_id", self.producer_id);
+    field("epoch", self.epoch);
+  }
+};
+
+// A transaction that some of its participants may not have ended.
+struct DecidedTransaction {
+  std::int64_t producer_id = -1;
+  std::uint64_t number = 0;
+  bool is_commit = false;
+  // The producer's epoch after the decision. A higher one than its own fences it.
+  std::int16_t next_epoch = 0;
+  std::set<GroupId> participants;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("producer_id", self.producer_id);
+    field("number", self.number);
+    field("is_commit", self.is_commit);
+    field("next_epoch", self.next_epoch);
+    field("participants", self.participants);
+  }
+};
+
+struct TransactionRecord {
+  std::int64_t producer_id = -1;
+  partition::TransactionPosition position;
+  // The one that may initialize again although its epoch has ended.
+  ProducerIdentity previous_producer;
+  // The one whose last transaction was committed.
+  ProducerIdentity committed_producer;
+  // The request that started the epoch. Absent if the coordinator did, by an abort.
+  std::optional<Checksum> init_checksum;
+  partition::ConnectionFence fence;
+  std::int32_t timeout_ms = 0;
+  // The wall time at which the last transaction opened. It is only reported.
+  std::int64_t start_time_ms = -1;
+  // For how long primaries have seen the open transaction, at least.
+  std::int64_t elapsed_ms = 0;
+  // Those of the open transaction.
+  std::set<GroupId> participants;
+  // Oldest first.
+  std::vector<DecidedTransaction> decisions;
+
+  ProducerIdentity get_producer() const { return {producer_id, position.epoch}; }
+  bool is_idle() const { return !position.is_open && decisions.empty(); }
+
+  static void visit_fields(auto& self, auto& field) {
+    field("producer_id", self.producer_id);
+    field("position", self.position);
+    field("previous_producer", self.previous_producer);
+    field("committed_producer", self.committed_producer);
+    field("init_checksum", self.init_checksum);
+    field("fence", self.fence);
+    field("timeout_ms", self.timeout_ms);
+    field("start_time_ms", self.start_time_ms);
+    field("elapsed_ms", self.elapsed_ms);
+    field("participants", self.participants);
+    field("decisions", self.decisions);
+  }
+};
+
+struct TransactionChanged {
+  static constexpr FormatVersion kFirstVersion = partition::kTransactionVersion;
+
+  std::string transactional_id;
+  TransactionRecord record;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("transactional_id", self.transactional_id);
+    field("record", self.record);
+  }
+};
+
+}  // namespace vrlog::kafka
