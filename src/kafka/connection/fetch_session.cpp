@@ -136,8 +136,10 @@ void FetchSession::reduce_response(FetchResponse& response) {
     for (FetchPartitionResponse& result : std::exchange(changes, {})) {
       Partition& partition = *next_partition++;
       partition.had_records = !result.records.empty();
-      auto sent_offsets = std::tie(partition.high_watermark, partition.log_start_offset);
-      const std::tuple offsets(result.high_watermark, result.log_start_offset);
+      auto sent_offsets = std::tie(partition.high_watermark, partition.last_stable_offset,
+                                   partition.log_start_offset);
+      const std::tuple offsets(result.high_watermark, result.last_stable_offset,
+                               result.log_start_offset);
       if (epoch_ != 0 && !partition.had_records && offsets == sent_offsets) continue;
       sent_offsets = offsets;
       changes.push_back(std::move(result));

@@ -27,6 +27,7 @@ class FetchSession {
     protocol::FetchPartition query;
     // As last sent to the client.
     std::int64_t high_watermark = -1;
+    std::int64_t last_stable_offset = -1;
     std::int64_t log_start_offset = -1;
     bool had_records = false;
   };

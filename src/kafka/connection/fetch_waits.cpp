@@ -2,7 +2,8 @@
 
 namespace vrlog::kafka {
 
-void FetchWaits::set_listener(std::weak_ptr<Listener> listener) {
+void FetchWaits::set_listener(std::weak_ptr<Listener> listener, partition::Isolation isolation) {
+  if (std::exchange(isolation_, isolation) != isolation) waits_ = {};
   listener_ = std::move(listener);
   ++listener_id_;
 }

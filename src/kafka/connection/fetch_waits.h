@@ -24,8 +24,9 @@ class FetchWaits {
 
   explicit FetchWaits(vsr::RequestRouter& router) : router_(router) {}
 
-  // listener gets the replies to the waits that are started or adopted from now on.
-  void set_listener(std::weak_ptr<Listener> listener);
+  // listener gets the replies to the waits that are started or adopted from now on. It adopts none
+  // of another isolation.
+  void set_listener(std::weak_ptr<Listener> listener, partition::Isolation isolation);
 
   // Replaces any wait for group. offsets is the partition's latest reply, and request.offset must
   // be its end_offset.
@@ -62,6 +63,7 @@ class FetchWaits {
   std::weak_ptr<Listener> listener_;
   std::uint64_t listener_id_ = 0;
   std::uint64_t last_wait_id_ = 0;
+  partition::Isolation isolation_ = partition::Isolation::kUnknown;
   std::shared_ptr<FetchHistory> history_ = std::make_shared<FetchHistory>();
   std::shared_ptr<FetchSession> session_;
   ValidationTracker validations_;

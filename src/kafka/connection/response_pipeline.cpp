@@ -157,8 +157,8 @@ void ResponsePipeline::dispatch_batch(const RequestFrame& frame, const TopicAcce
   if (result.error == kNoError)
     validate_records(request, version, *access.topic, validator_.get(), records, result);
   const bool is_transactional = partition::has_transactional_header(records);
-  if (is_transactional && result.error == kNoError) [[unlikely]]
-    result.error = check_transactional_id();
+  if ((is_transactional || request.transactional_id) && result.error == kNoError) [[unlikely]]
+    result.error = check_transactional_id(is_transactional);
   // The batch can be the retry of one that was stored under a higher limit.
   const bool is_lookup = result.error == kMessageTooLarge && !access.topic->is_mirror_target &&
                          !is_transactional && partition::has_idempotent_header(records);
@@ -192,8 +192,11 @@ void ResponsePipeline::dispatch_batch(const RequestFrame& frame, const TopicAcce
   }
 }
 
-[[gnu::noinline]] KafkaError ResponsePipeline::check_transactional_id() {
+[[gnu::noinline]] KafkaError ResponsePipeline::check_transactional_id(bool is_transactional) {
   const std::optional<std::string>& transactional_id = context_.produce_request.transactional_id;
+  // A client that names a transactional ID expects a transaction.
+  if (!is_transactional)
+    return transactional_id->empty() ? kNoError : kTransactionalIdAuthorizationFailed;
   if (!transactional_id || !context_.has_right(session_.sasl.user_name, Right::kWrite,
                                                ResourceKind::kTransactionalId, *transactional_id)) {
     ++context_.statistics.denied_access_count;

@@ -76,7 +76,7 @@ class ResponsePipeline {
   // Submits the batch, or sets result.error.
   void dispatch_batch(const protocol::RequestFrame& frame, const TopicAccess& access,
                       Buffer records, protocol::ProducePartitionResponse& result);
-  protocol::KafkaError check_transactional_id();
+  protocol::KafkaError check_transactional_id(bool is_transactional);
   vsr::Request make_transactional_request(const BatchIdentity& batch, Buffer records);
   // Refuses a batch for a partition that this node does not know. The error calls it unknown only
   // if the control group confirms that.

@@ -53,6 +53,7 @@ class FetchOperation final : public FetchWaits::Listener,
         waits_(call->get_connection().get_fetch_waits()),
         wait_token_(call->get_connection().get_session().nonce),
         max_wait_ms_(std::clamp(request.max_wait_ms, 0, kMaxWaitMs)),
+        isolation_(context_.choose_isolation(request.isolation_level)),
         min_size_(request.min_bytes),
         max_size_(std::clamp<std::int64_t>(request.max_bytes, 1, context_.options.max_fetch_size)) {
     // Cursors point to the elements, so the vectors must not grow.
@@ -65,7 +66,7 @@ class FetchOperation final : public FetchWaits::Listener,
   }
 
   void start_queries() {
-    waits_.set_listener(weak_from_this());
+    waits_.set_listener(weak_from_this(), isolation_);
     for (Cursor& cursor : cursors_) {
       waits_.get_validations().record_fetch(cursor.group, cursor.client_epoch);
       if (is_long_poll() && adopt_wait(cursor)) continue;
@@ -175,6 +176,18 @@ class FetchOperation final : public FetchWaits::Listener,
     cursor.offsets = offsets;
     cursor.result->high_watermark = cursor.result->last_stable_offset = offsets.end_offset.value;
     cursor.result->log_start_offset = offsets.start_offset.value;
+    if (!offsets.transactions) return;
+    cursor.result->high_watermark = offsets.transactions->high_watermark.value;
+    cursor.result->last_stable_offset = offsets.transactions->stable_offset.value;
+  }
+
+  // A range can span several replies, and an entry without its batches does no harm.
+  static void add_aborted_ranges(Cursor& cursor, std::span<const partition::AbortedRange> ranges) {
+    std::vector<AbortedTransaction>& aborted = cursor.result->aborted_transactions;
+    for (const partition::AbortedRange& range : ranges) {
+      if (cursor.chunks.empty() || range.first_offset >= cursor.offset)
+        aborted.push_back({range.producer_id, range.first_offset.value});
+    }
   }
 
   bool adopt_wait(Cursor& cursor) {
@@ -189,7 +202,8 @@ class FetchOperation final : public FetchWaits::Listener,
                       {.offset = cursor.offset,
                        .max_size = static_cast<std::uint32_t>(max_size),
                        .max_wait_ms = max_wait_ms_ + kWaitExtensionMs,
-                       .wait_token = wait_token_},
+                       .wait_token = wait_token_,
+                       .isolation = isolation_},
                       cursor.offsets, get_index(cursor), context_.get_coarse_time());
   }
 
@@ -198,7 +212,8 @@ class FetchOperation final : public FetchWaits::Listener,
         .offset = cursor.offset,
         .max_size = static_cast<std::uint32_t>(max_size),
         .min_size = step == Step::kQuery && !is_long_poll() ? 0U : 1U,
-        .wait_token = wait_token_};
+        .wait_token = wait_token_,
+        .isolation = isolation_};
     context_.router.submit_request(cursor.group, partition::make_request(request),
                                    [self = shared_from_this(), &cursor, step](vsr::Reply reply) {
                                      self->handle_reply(cursor, step, std::move(reply));
@@ -212,6 +227,8 @@ class FetchOperation final : public FetchWaits::Listener,
     }
     partition::FetchReply body;
     KafkaError error = parse_read_reply(reply, cursor.client_epoch, body);
+    std::vector<partition::AbortedRange> aborted_ranges;
+    if (body.transactions) aborted_ranges = std::exchange(body.transactions->aborted_ranges, {});
     if (error == kNoError || error == kOffsetOutOfRange)
       history_->record_offsets(cursor.group, body, now);
     if (!call_->is_active()) return;
@@ -240,6 +257,7 @@ class FetchOperation final : public FetchWaits::Listener,
       (cursor.offset < body.end_offset ? readable_cursors_ : idle_cursors_).push_back(&cursor);
       return;
     }
+    add_aborted_ranges(cursor, aborted_ranges);
     if (error == kNoError && add_records(cursor, std::move(reply.data)) &&
         cursor.offset >= body.end_offset) {
       idle_cursors_.push_back(&cursor);
@@ -293,7 +311,7 @@ class FetchOperation final : public FetchWaits::Listener,
       // A read for the last few percent would mostly return a batch that does not fit.
       if (free_size <= max_size_ / 16) return;
       std::int64_t size = std::min(cursor.remaining_size, free_size);
-      const std::int64_t record_count = cursor.result->high_watermark - cursor.offset.value;
+      const std::int64_t record_count = cursor.offsets.end_offset - cursor.offset;
       const std::optional<std::int64_t> estimate =
           history_->estimate_read_size(cursor.group.topic, record_count, size);
       const std::int64_t expected_size =
@@ -434,6 +452,7 @@ class FetchOperation final : public FetchWaits::Listener,
   const std::uint64_t wait_token_;
   const MonotonicTime start_time_ = loop_.get_monotonic_time();
   const std::uint32_t max_wait_ms_;
+  const partition::Isolation isolation_;
   const std::int64_t min_size_;
   std::int64_t max_size_;
 
