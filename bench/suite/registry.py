@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from suite import (active_partitions, cases, command_cases, compression_cases, connections,
                    disruption_cases, fairness_cases, lookup_cases, mirror_cases, partition_rolls,
-                   release_cases, request_cases, slow_nodes, state_cases, stock_clients,
+                   pod_roll, release_cases, request_cases, slow_nodes, state_cases, stock_clients,
                    stock_faults, storage_cases, view_cases)
 from suite.experiment import Experiment
 
@@ -29,6 +29,8 @@ CASES = {
     "one-partition": Case(request_cases.measure_one_partition),
     "four-cores": Case(request_cases.measure_four_cores),
     "all-cores": Case(request_cases.measure_all_cores),
+    "fan-out": Case(cases.measure_fan_out),
+    "core-counts": Case(cases.measure_core_counts),
     "shards": Case(cases.measure_shards),
     "replay": Case(cases.measure_replay),
     "rebuild": Case(cases.measure_rebuild),
@@ -63,6 +65,7 @@ CASES = {
     "sigkill": Case(disruption_cases.measure_sigkill),
     "pause": Case(disruption_cases.measure_pause),
     "client-roll": Case(stock_clients.measure_client_roll),
+    "pod-roll": Case(pod_roll.measure_pod_roll),
     "slot": Case(view_cases.measure_slot),
     "rebalance": Case(disruption_cases.measure_rebalance),
     "backup-loss": Case(disruption_cases.measure_backup_loss),

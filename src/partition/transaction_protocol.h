@@ -114,11 +114,14 @@ struct ParticipantState {
                                                                              : Decision::kAbort;
   }
 
-  void end_transaction(Decision decision) {
+  // A client commits only once its requests are answered, but can abort at any time.
+  void end_transaction(bool may_have_late_request) {
     position = {.epoch = position.epoch, .number = position.number + 1};
-    // A client commits only once its requests are answered, but can abort at any time.
-    if (decision == Decision::kAbort) fence = {.version = fence.version + 1};
-    if (decision == Decision::kCommit && fence.version > 0) ++fence.version;
+    if (may_have_late_request) {
+      fence = {.version = fence.version + 1};
+    } else if (fence.version > 0) {
+      ++fence.version;
+    }
   }
 
   // Requires that find_decision returns nothing.

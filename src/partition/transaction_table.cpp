@@ -81,7 +81,7 @@ Result<> TransactionTable::apply_batch(BatchView batch, LogTime log_time) {
   const Decision decision = TRY(parse_marker(batch));
   const Offset first_offset = *std::exchange(producer.first_offset, std::nullopt);
   open_offsets.erase(first_offset);
-  producer.end_transaction(decision);
+  producer.end_transaction(decision == Decision::kAbort);
   producer.change_time = log_time;
   if (decision == Decision::kAbort) {
     aborted_ranges.push_back(

@@ -394,6 +394,9 @@ void handle_request(const CallPointer& call, const TxnOffsetCommitRequest& reque
   auto on_response = [call,
                       response = std::move(response)](const TransactionResponse& result) mutable {
     if (!call->is_active()) return;
+    // If the commit is stored, nothing expects its retry, which must therefore prove itself.
+    if (result.error == kNotCoordinator)
+      call->get_connection().close_after_responses("the outcome of a TxnOffsetCommit is unknown");
     set_commit_error(response.topics, record_producer_response(*call, result));
     call->send_response<TxnOffsetCommitRequest>(response);
   };
