@@ -20,12 +20,12 @@ namespace {
 class SegmentPartition final : public Partition, private storage::SegmentListener {
  public:
   SegmentPartition(GroupId group, std::string directory, vsr::StateMachineHost& host,
-                   storage::SegmentCache& cache, Duration max_tick_interval)
+                   storage::SegmentCache& cache, const io::Clock& clock)
       : context_{.group = group,
                  .host = host,
                  .loop = cache.get_loop(),
                  .cache = cache,
-                 .clock = io::RunningClock(cache.get_loop(), max_tick_interval),
+                 .clock = clock,
                  .segments = storage::SegmentLog(group, std::move(directory), cache, *this)} {}
 
   Result<> open_segments() override {
@@ -229,6 +229,13 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
         lifetime_.guard_callback([this](vsr::Outcome) { is_expiry_proposed_ = false; }));
   }
 
+  Duration get_idle_duration() const override {
+    if (append_handler_.needs_tick()) return Duration::zero();
+    return std::min(
+        {delete_handler_.get_idle_duration(),
+         compute_expiry_delay(context_.state, context_.config, context_.get_log_time())});
+  }
+
  private:
   void adopt_state(StoredState state) {
     if (state.log.get_segment_start() < log_.get_segment_start())
@@ -347,10 +354,8 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
 
 std::unique_ptr<Partition> create_partition(GroupId group, std::string directory,
                                             vsr::StateMachineHost& host,
-                                            storage::SegmentCache& cache,
-                                            Duration max_tick_interval) {
-  return std::make_unique<SegmentPartition>(group, std::move(directory), host, cache,
-                                            max_tick_interval);
+                                            storage::SegmentCache& cache, const io::Clock& clock) {
+  return std::make_unique<SegmentPartition>(group, std::move(directory), host, cache, clock);
 }
 
 Buffer get_entry_batches(const format::Entry& entry) {
