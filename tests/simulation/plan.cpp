@@ -89,6 +89,12 @@ Plan generate_plan(std::uint64_t seed, Random& random) {
     if (random.generate_bool(0.3)) plan.node.data_directories.emplace_back("/disk-3");
     plan.node.format_versions.max = format::kSupportedVersions.max;
   }
+  // A seed that is a multiple of 4 ends with a revert, which transactional records block.
+  if (seed % 4 == 1) {
+    plan.transactional_producer_count = random.generate_between(1, 3);
+    plan.node.format_versions.max = format::kSupportedVersions.max;
+    plan.node.kafka.allows_transactions = true;
+  }
   return plan;
 }
 

@@ -26,6 +26,7 @@ struct Plan {
   std::uint32_t replica_count = 0;
   std::uint32_t producer_count = 0;
   std::uint32_t group_member_count = 0;
+  std::uint32_t transactional_producer_count = 0;
   std::uint64_t segment_size = 0;
   // 0 retains everything.
   std::uint64_t retention_size = 0;

@@ -5,6 +5,7 @@
 #include "fault_injector.h"
 #include "group_member.h"
 #include "small_disks.h"
+#include "transaction_workload.h"
 #include "workload.h"
 
 namespace vrlog::simulation {
@@ -91,7 +92,9 @@ class Simulation {
 
   void create_cluster() {
     const FormatVersion version =
-        random_.generate_bool(0.7) ? get_old_version(plan_.node) : plan_.node.format_versions.max;
+        plan_.transactional_producer_count == 0 && random_.generate_bool(0.7)
+            ? get_old_version(plan_.node)
+            : plan_.node.format_versions.max;
     cluster_.repeat_admin_call("cluster.init",
                                {{"control_nodes", {1, 2, 3}}, {"format_version", version.value}},
                                is_created);
@@ -116,13 +119,12 @@ class Simulation {
     return {client_loop_, random_, cluster_.list_kafka_addresses(), history};
   }
 
-  TopicId query_topic_id() {
+  TopicId query_topic_id(std::string_view name = kTopicName) {
     TopicId topic;
-    cluster_.repeat_admin_call("topic.describe", {{"name", kTopicName}},
-                               [&](const Result<json>& result) {
-                                 if (result) result->at("topic_id").get_to(topic.value);
-                                 return result.has_value();
-                               });
+    cluster_.repeat_admin_call("topic.describe", {{"name", name}}, [&](const Result<json>& result) {
+      if (result) result->at("topic_id").get_to(topic.value);
+      return result.has_value();
+    });
     return topic;
   }
 
@@ -140,6 +142,18 @@ class Simulation {
     for (std::uint32_t index = 0; index < plan_.group_member_count; ++index) {
       members_.emplace_back(make_client_context(histories_.front()), group_history_);
     }
+    if (plan_.transactional_producer_count > 0) start_transactions();
+  }
+
+  void start_transactions() {
+    cluster_.repeat_admin_call("topic.create",
+                               {{"name", kLedgerTopicName},
+                                {"partitions", kLedgerPartitionCount},
+                                {"replicas", plan_.replica_count},
+                                {"config", {{"retention.ms", "-1"}}}},
+                               is_created);
+    cluster_.get_logs().set_last_permanent_topic(query_topic_id(kLedgerTopicName));
+    transactions_.emplace(world_, plan_, make_client_context(histories_.front()));
   }
 
   void append_batches() {
@@ -197,6 +211,7 @@ class Simulation {
       CHECK(world_.run_until([&] { return member.is_finished(); }, kProgressTimeout),
             "no progress: a group member cannot commit; {}", member.get_last_failure());
     }
+    if (transactions_) transactions_->check_recovery();
     consumers_.clear();
     injector_.finish_decommission();
     for (History& history : histories_) {
@@ -279,6 +294,7 @@ class Simulation {
   std::deque<Consumer> consumers_;
   GroupHistory group_history_{plan_.partition_count};
   std::deque<GroupMember> members_;
+  std::optional<TransactionWorkload> transactions_;
 };
 
 }  // namespace
