@@ -127,6 +127,10 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: The node's replicas change views more than once a minute.}
+      - alert: VrlogTransactionOpen
+        expr: vrlog_oldest_transaction_age_seconds > 20 * 60
+        labels: {severity: warning}
+        annotations: {summary: An open transaction has held readers back for 20 minutes.}
       - alert: VrlogPeerRefused
         expr: increase(vrlog_peer_refusals_total[10m]) > 0
         labels: {severity: warning}

@@ -11,6 +11,7 @@
 #include "node/schemas.h"
 #include "partition/partition.h"
 #include "partition/record_batch.h"
+#include "partition/transaction_table.h"
 #include "replica/history/replica_archive.h"
 #include "replica/transfer/messages.h"
 #include "storage/files.h"
@@ -29,21 +30,35 @@ Json encode_base64(std::optional<std::string_view> bytes) {
   return bytes ? Json(absl::Base64Escape(std::string(*bytes))) : Json();
 }
 
-Result<> print_records(Bytes batches, bool is_committed) {
-  return partition::for_each_record(batches, [&](const partition::Record& record) {
+Result<> print_batch(storage::BatchView batch, bool is_committed) {
+  if (batch.is_marker()) {
+    const bool is_abort = TRY(partition::parse_marker(batch)) == partition::Decision::kAbort;
+    print_line({{"type", is_abort ? "abort" : "commit"},
+                {"offset", batch.get_base_offset().value},
+                {"producer_id", batch.get_producer_id()}});
+    return {};
+  }
+  return partition::for_each_record(batch.get_bytes(), [&](const partition::Record& record) {
     Json headers = Json::array();
     for (const partition::RecordHeader& header : record.headers) {
       headers.push_back(
           {{"key", encode_base64(header.key)}, {"value", encode_base64(header.value)}});
     }
-    print_line({{"type", "record"},
-                {"offset", record.offset.value},
-                {"is_committed", is_committed},
-                {"timestamp", record.timestamp},
-                {"key", encode_base64(record.key)},
-                {"value", encode_base64(record.value)},
-                {"headers", headers}});
+    Json line({{"type", "record"},
+               {"offset", record.offset.value},
+               {"is_committed", is_committed},
+               {"timestamp", record.timestamp},
+               {"key", encode_base64(record.key)},
+               {"value", encode_base64(record.value)},
+               {"headers", headers}});
+    if (batch.is_transactional()) line["producer_id"] = batch.get_producer_id();
+    print_line(line);
   });
+}
+
+Result<> print_records(Bytes batches, bool is_committed) {
+  while (const auto batch = storage::take_batch(batches)) TRY(print_batch(*batch, is_committed));
+  return {};
 }
 
 // Returns the checkpoint's end offset.

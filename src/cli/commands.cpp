@@ -35,6 +35,7 @@ Command make_root_command() {
               make_produce_command(),
               make_consume_command(),
               make_group_command(),
+              make_transaction_command(),
               make_mirror_command(),
               make_upgrade_command(),
               make_rebalance_command(),

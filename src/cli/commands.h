@@ -26,6 +26,7 @@ Command make_salvage_command();
 Command make_storage_command();
 Command make_top_command();
 Command make_topic_command();
+Command make_transaction_command();
 Command make_upgrade_command();
 Command make_user_command();
 

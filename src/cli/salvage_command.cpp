@@ -3,6 +3,7 @@
 #include "cli/kafka/record_packer.h"
 #include "cli/progress.h"
 #include "cli/survivor_reader.h"
+#include "cli/transaction_scan.h"
 #include "kafka/protocol/configs.h"
 #include "kafka/protocol/topic_admin.h"
 
@@ -85,19 +86,36 @@ Result<Json> seal_source(AdminClient& client, const Arguments& arguments, const 
   return TRY(client.call_operation("partition.seal_replicas", request)).at("unsealed_nodes");
 }
 
-Result<> copy_records(SurvivorReader& reader, RecordPacker packer) {
+// Returns the report of reader, with what transactions change in it.
+Result<Json> copy_records(SurvivorReader& reader, RecordPacker packer) {
   ProgressLine progress;
+  std::optional<TransactionScan> scan;
+  std::int64_t hidden_count = 0;
   while (true) {
     const Buffer batches = TRY(reader.read_batches());
-    if (batches.empty()) return packer.flush_records();
+    if (batches.empty()) break;
     Bytes rest = batches;
-    while (const auto batch = storage::take_batch(rest))
-      TRY(packer.add_batch(*batch, reader.get_start()));
+    while (const auto batch = storage::take_batch(rest)) {
+      const bool needs_marker =
+          batch->is_transactional() && batch->get_base_offset() >= reader.get_last_compacted_end();
+      if (needs_marker && !scan) scan = TRY(TransactionScan::scan_batches(reader, batches));
+      if (needs_marker && !scan->is_visible(*batch)) {
+        hidden_count +=
+            batch->get_end_offset() - std::max(batch->get_base_offset(), reader.get_start());
+      } else {
+        TRY(packer.add_batch(*batch, reader.get_start()));
+      }
+    }
     const Json report = reader.make_report();
     progress.show_progress(fmt::format("at offset {} of about {}",
                                        format_value(report.at("end_offset")),
                                        format_value(report.at("committed_end_offset"))));
   }
+  TRY(packer.flush_records());
+  Json report = reader.make_report();
+  report["record_count"] = report.at("record_count").get<std::int64_t>() - hidden_count;
+  report["undecided_transactions"] = scan ? scan->get_undecided_transactions() : Json::array();
+  return report;
 }
 
 void print_report(const Json& report) {
@@ -111,6 +129,11 @@ void print_report(const Json& report) {
   for (const Json& range : report.at("missing_ranges")) {
     make_line_printer("Missing: no survivor can read offsets [{start_offset}, {end_offset}).")(
         range);
+  }
+  for (const Json& transaction : report.at("undecided_transactions")) {
+    make_line_printer(
+        "Omitted: no survivor has the end of the transaction of producer {producer_id} from offset "
+        "{start_offset}.")(transaction);
   }
   if (report.at("committed_end_offset") < report.at("end_offset")) {
     print_line(
@@ -161,14 +184,13 @@ Result<> run_salvage(const Arguments& arguments) {
   const auto to_partition = static_cast<std::int32_t>(arguments.get_integer("--to-partition"));
   const std::size_t max_batch_size =
       std::min({kMaxBatchSize, max_message_size / 2, max_request_size / 2});
-  TRY(copy_records(reader, {producer, to_partition, max_batch_size}));
+  Json report = TRY(copy_records(reader, {producer, to_partition, max_batch_size}));
   if (max_message_size == kTemporarySizeLimit) {
     // The copy is complete, even if the user may not alter the topic.
     if (const Result<> restored = restore_size_limit(client, arguments.get_text("--to"), source);
         !restored)
       fmt::print(stderr, "warning: {}\n", restored.error().message);
   }
-  Json report = reader.make_report();
   report.update({{"topic", name},
                  {"partition", index},
                  {"to_topic", arguments.get_text("--to")},

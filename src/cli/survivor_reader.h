@@ -20,6 +20,8 @@ class SurvivorReader {
   Result<Buffer> read_batches();
   // The first batch can hold deleted records below this offset.
   Offset get_start() const { return start_; }
+  // The batches of the last read_batches are compacted below this offset.
+  Offset get_last_compacted_end() const { return last_compacted_end_; }
 
   // Describes what was read so far, and what was not.
   Json make_report() const;
@@ -54,6 +56,7 @@ class SurvivorReader {
   Offset start_;
   Offset committed_end_;
   Offset position_;
+  Offset last_compacted_end_;
   std::vector<std::pair<Offset, Offset>> missing_ranges_;
 };
 

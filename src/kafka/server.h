@@ -21,9 +21,8 @@ struct ServerOptions {
   bool requires_authentication = false;
   // Whether clients may list and change credentials if requires_authentication is false.
   bool allows_anonymous_user_access = true;
-  // Whether transactional producers can start. It stays off until the simulator checks them
-  // (journal/design/transactions.md).
-  bool allows_transactions = false;
+  // Whether transactional producers can start.
+  bool allows_transactions = true;
   Duration authentication_timeout = 10s;
   // Closes a connection that stops sending in the middle of a request.
   Duration incomplete_request_timeout = 30s;

@@ -1,6 +1,7 @@
 #include "node/shard.h"
 
 #include <ranges>
+#include "partition/partition.h"
 
 #include "base/log.h"
 #include "control/policy/cluster_view.h"
@@ -12,6 +13,19 @@
 #include "storage/sharding.h"
 
 namespace vrlog::node {
+namespace {
+
+Duration measure_transaction_age(const ShardReplicas& replicas) {
+  Duration age{};
+  replicas.for_each_replica([&](const replica::HostedReplica& replica) {
+    if (!replica.is_leading() || !replica.get_type().has_records()) return;
+    const auto& machine = dynamic_cast<const partition::Partition&>(replica.get_machine());
+    age = std::max(age, machine.get_statistics().transaction_age);
+  });
+  return age;
+}
+
+}  // namespace
 namespace {
 
 // Returns whether the topic is deleted, and peer may have booted from a disk that precedes that. An
@@ -197,6 +211,8 @@ std::vector<ShardStatistics> Shard::list_statistics() const {
   statistics.front().kafka = server_->get_statistics();
   statistics.front().peers = network_->get_statistics();
   statistics.front().router = router_.get_statistics();
+  if (storage_)
+    statistics.front().oldest_transaction_age = measure_transaction_age(storage_->replicas);
   return statistics;
 }
 

@@ -21,6 +21,8 @@ struct ShardStatistics : replica::ReplicaSetStatistics {
   kafka::ServerStatistics kafka;
   net::PeerStatistics peers;
   RouterStatistics router;
+  // Of the partitions that the shard leads.
+  Duration oldest_transaction_age{};
 };
 
 struct NodeStatistics {

@@ -59,6 +59,8 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     statistics.producer_count = context_.state.producers.get_rows().get_producer_count();
     statistics.is_producer_table_full = context_.state.producers.is_full();
     statistics.segment_count = segments_.get_segment_count();
+    if (const std::optional<LogTime> start = log_.transactions.find_oldest_start())
+      statistics.transaction_age = (context_.get_log_time() - *start) * 1ms;
     return statistics;
   }
 

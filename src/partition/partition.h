@@ -16,6 +16,8 @@ struct PartitionStatistics {
   // Current values.
   std::uint64_t producer_count = 0;
   std::uint64_t segment_count = 0;
+  // Of the oldest open transaction that has records. Only the primary measures it.
+  Duration transaction_age{};
   // New idempotent producers are refused.
   bool is_producer_table_full = false;
 };

@@ -7,14 +7,6 @@
 namespace vrlog::partition {
 namespace {
 
-Result<Decision> parse_marker(BatchView batch) {
-  Decision decision = Decision::kAbort;
-  TRY(for_each_record(batch.get_bytes(), [&](const Record& record) {
-    if (record.key.value_or("").ends_with('\1')) decision = Decision::kCommit;
-  }));
-  return decision;
-}
-
 auto find_first_range(std::span<const AbortedRange> ranges, Offset start) {
   return std::ranges::lower_bound(ranges, start, {}, &AbortedRange::marker_offset);
 }
@@ -33,6 +25,14 @@ Buffer build_marker(std::int64_t producer_id, std::int16_t epoch, Decision decis
                      {.producer_id = producer_id,
                       .producer_epoch = epoch,
                       .attributes = storage::kTransactionalBit | storage::kControlBit});
+}
+
+Result<Decision> parse_marker(BatchView batch) {
+  Decision decision = Decision::kAbort;
+  TRY(for_each_record(batch.get_bytes(), [&](const Record& record) {
+    if (record.key.value_or("").ends_with('\1')) decision = Decision::kCommit;
+  }));
+  return decision;
 }
 
 bool is_aborted(BatchView batch, std::span<const AbortedRange> ranges) {

@@ -48,6 +48,7 @@ struct TransactionalProducer : ParticipantState {
 // Returns the control batch that ends a transaction, as Kafka writes it.
 Buffer build_marker(std::int64_t producer_id, std::int16_t epoch, Decision decision,
                     std::int64_t timestamp);
+Result<Decision> parse_marker(storage::BatchView batch);
 // Whether batch holds records of one of ranges, which are ordered by marker_offset.
 bool is_aborted(storage::BatchView batch, std::span<const AbortedRange> ranges);
 

@@ -93,7 +93,6 @@ Plan generate_plan(std::uint64_t seed, Random& random) {
   if (seed % 4 == 1) {
     plan.transactional_producer_count = random.generate_between(1, 3);
     plan.node.format_versions.max = format::kSupportedVersions.max;
-    plan.node.kafka.allows_transactions = true;
   }
   if (seed % 5 == 3) {
     plan.is_compacted = plan.node.control.allows_compaction = true;

@@ -94,7 +94,10 @@ class KafkaClient {
                         auto on_result) {
     std::map<io::Address, Request> requests;
     for (const Partition& partition : partitions) {
-      auto& topics = requests[TRY(find_leader(topic, partition.index))].topics;
+      Request& request = requests[TRY(find_leader(topic, partition.index))];
+      if constexpr (requires { request.isolation_level; })
+        request.isolation_level = isolation_level_;
+      auto& topics = request.topics;
       if (topics.empty()) topics.push_back({.name = topic});
       topics[0].partitions.push_back(partition);
     }
@@ -125,6 +128,9 @@ class KafkaClient {
   void limit_timeout(Duration timeout) { timeout_ = std::min(timeout_, timeout); }
   // Unlike limit_timeout, it leaves the time for each response as it is.
   void limit_retry_duration(Duration duration) { max_retry_duration_ = duration; }
+  // From now on, the latest offset is the last stable offset.
+  void hide_open_transactions() { isolation_level_ = 1; }
+  std::int8_t get_isolation_level() const { return isolation_level_; }
   // From now on, a broker that does not know topic has stale metadata, which is retriable.
   void expect_topic(const std::string& topic) { expected_topics_.insert(topic); }
   Result<io::Address> find_leader(const std::string& topic, std::int32_t partition);
@@ -152,6 +158,7 @@ class KafkaClient {
   // The bootstrap addresses, followed by those of all brokers seen.
   std::vector<io::Address> addresses_;
   std::size_t failure_count_ = 0;
+  std::int8_t isolation_level_ = 0;
   std::map<io::Address, KafkaConnection> connections_;
   std::map<std::int32_t, io::Address> brokers_;
   std::set<std::string> expected_topics_;

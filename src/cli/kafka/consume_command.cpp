@@ -2,6 +2,7 @@
 
 #include "cli/commands.h"
 #include "cli/kafka/client.h"
+#include "cli/kafka/committed_filter.h"
 #include "cli/output.h"
 #include "kafka/protocol/fetch.h"
 #include "partition/record_batch.h"
@@ -60,6 +61,7 @@ class LineConsumer {
       : client_(std::move(client)), arguments_(arguments) {}
 
   Result<> copy_to_standard_output() {
+    client_.hide_open_transactions();
     TRY(client_.get_partition_count(topic_));
     TRY(client_.run_with_retries([&] { return check_topic(); }));
     offsets_ = start_offsets_ = TRY(client_.resolve_position(topic_, arguments_, position_));
@@ -116,7 +118,8 @@ class LineConsumer {
           {.index = partition, .fetch_offset = offset});
     }
     for (const auto& [leader, partitions] : partitions_by_leader) {
-      protocol::FetchRequest request{.topics = {{.name = topic_, .partitions = partitions}}};
+      protocol::FetchRequest request{.isolation_level = client_.get_isolation_level(),
+                                     .topics = {{.name = topic_, .partitions = partitions}}};
       if (is_idle_) request.max_wait_ms = 1 + (kIdleRoundMs / partitions_by_leader.size());
       const auto response = TRY(client_.call_broker(leader, request));
       TRY(check_kafka_error(response.error, "fetch"));
@@ -147,7 +150,7 @@ class LineConsumer {
     TRY(check_kafka_error(response.error, fmt::format("topic {:?} partition {} offset {}", topic_,
                                                       response.index, offset)));
     std::string output;
-    TRY(partition::for_each_record(response.records, [&](const partition::Record& record) {
+    const auto print_record = [&](const partition::Record& record) {
       if (record.offset.value < offset || remaining_count_ == 0) return;
       if (is_json_) {
         append_json_record(output, response.index, record);
@@ -156,9 +159,14 @@ class LineConsumer {
         output += record.value.value_or("");
       }
       output += '\n';
-      offset = record.offset.value + 1;
       --remaining_count_;
-    }));
+    };
+    CommittedFilter filter(response.aborted_transactions);
+    for (Bytes rest = response.records; const auto batch = storage::take_batch(rest);) {
+      if (filter.admit_batch(*batch))
+        TRY(partition::for_each_record(batch->get_bytes(), print_record));
+      offset = batch->get_end_offset().value;
+    }
     if (std::fwrite(output.data(), 1, output.size(), stdout) != output.size()) {
       if (errno != EPIPE) {
         return make_error(ErrorCode::kIo, "standard output: {}", std::strerror(errno));
@@ -192,7 +200,7 @@ Result<> run_consume(const Arguments& arguments) {
 
 Command make_consume_command() {
   return {
-      "consume", "Print each record of a topic as a line, up to the topic's current end.",
+      "consume", "Print each committed record of a topic as a line, up to the topic's current end.",
       join_options({make_positional("TOPIC", "The topic."),
                     {"--partition", "Read this partition only.", ValueType::kInteger},
                     {.name = "--from",

@@ -129,6 +129,12 @@ std::string format_node_metrics(const NodeStatistics& statistics) {
   }
   set.add_histogram("event_loop_iteration_seconds", "Iterations of the event loops, without waits.",
                     statistics.iteration_durations);
+  Duration transaction_age{};
+  for (const ShardStatistics& shard : statistics.shards)
+    transaction_age = std::max(transaction_age, shard.oldest_transaction_age);
+  set.add_gauge("oldest_transaction_age_seconds",
+                "The oldest open transaction in a partition that this node leads.",
+                transaction_age / 1s);
   set.add_gauge("disk_full", "1 if appends are refused for lack of disk space.",
                 std::ranges::any_of(statistics.shards, &ShardStatistics::is_disk_full));
   for (const replica::VolumeStatus& volume : statistics.volumes) {

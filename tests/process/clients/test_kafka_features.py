@@ -242,8 +242,9 @@ def test_refuses_unsupported_topics(shared_cluster, new_topic, expected_code):
     assert get_error_code(admin.create_topics([new_topic])[new_topic.topic].result) == expected_code
 
 
-def test_refuses_transactions(shared_cluster):
-    producer = Producer({"bootstrap.servers": shared_cluster.bootstrap, "transactional.id": "id"})
+def test_refuses_transactions_if_they_are_disabled(start_cluster):
+    cluster = start_cluster(1, enable_transactions="false")
+    producer = Producer({"bootstrap.servers": cluster.bootstrap, "transactional.id": "id"})
     assert (get_error_code(lambda: producer.init_transactions(60))
             == KafkaError.TRANSACTIONAL_ID_AUTHORIZATION_FAILED)
 

@@ -65,6 +65,7 @@ tests:
       - {series: 'vrlog_append_latency_seconds_bucket{le="+Inf"}', values: 0+9x1661}
       - {series: 'vrlog_replicas{role="backup"}', values: 5x1661}
       - {series: vrlog_view_changes_total, values: 0+1x60 60+10x1600}
+      - {series: vrlog_oldest_transaction_age_seconds, values: 0x60 60+60x1600}
       - {series: vrlog_peer_refusals_total, values: 0x60 1+1x1600}
       - {series: 'vrlog_build_info{build_id="a"}', values: 1x1661}
       - {series: 'vrlog_build_info{build_id="b"}', values: _x61 1x1600}
@@ -73,4 +74,4 @@ tests:
       - {series: vrlog_certificate_expiry_timestamp_seconds, values: 2600000x1661}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 1h, exp_samples: []}
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 1d3h, exp_samples: [{value: 25}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 1d3h, exp_samples: [{value: 26}]}

@@ -300,7 +300,7 @@ TEST_F(Admin, RefusesToRemovePartitions) {
             kInvalidPartitions);
 }
 
-TEST_F(Admin, IssuesProducerIdsButNoTransactions) {
+TEST_F(Admin, IssuesProducerIdsButNoTransactionsBelowFormat8) {
   EXPECT_EQ(client.call_broker(InitProducerIdRequest{}).producer_id, 42);
   EXPECT_EQ(client.call_broker(InitProducerIdRequest{"id"}).error,
             kTransactionalIdAuthorizationFailed);

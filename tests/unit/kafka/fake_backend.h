@@ -96,7 +96,9 @@ class FakeBackend : public Backend {
   }
   std::uint32_t get_coordinator_partition_count() override { return coordinator_partition_count; }
 
-  void allocate_producer_id(Function<void(Result<std::int64_t>)> on_done) override { on_done(42); }
+  void allocate_producer_id(Function<void(Result<std::int64_t>)> on_done) override {
+    on_done(next_producer_id++);
+  }
 
   void change_topic(const TopicChange& change, Function<bool()> /*is_client_connected*/,
                     Function<void(Result<ChangedTopic>)> on_done) override {
@@ -135,6 +137,7 @@ class FakeBackend : public Backend {
   }
 
   std::uint64_t generation = 1;
+  std::int64_t next_producer_id = 42;
   std::uint32_t coordinator_partition_count = 1;
   std::vector<TopicInfo> topics{{kFirstUserTopic, kTopic, kPartitionCount}};
   // Node 2 leads both.

@@ -4,7 +4,9 @@
 #include <set>
 
 #include "../partition/manual_host.h"
+#include "format/decoder.h"
 #include "kafka/coordinator/coordinator.h"
+#include "kafka/coordinator/state.h"
 
 namespace vrlog::kafka {
 
@@ -48,9 +50,9 @@ class LocalRouter : public vsr::RequestRouter {
   void fail_over_coordinator() {
     Replica& replica = get_replica({kConsumerGroupTopic, 0});
     replica.machine->stop_leading();
-    const Buffer snapshot = replica.machine->save_snapshot(format::kFormat1);
+    const Buffer snapshot = replica.machine->save_snapshot(format_version);
     replica.machine = make_coordinator(replica);
-    CHECK(replica.machine->load_snapshot(snapshot, format::kFormat1));
+    CHECK(replica.machine->load_snapshot(snapshot, format_version));
     ++replica.host.leader_epoch;
     replica.start_view();
   }
@@ -69,6 +71,22 @@ class LocalRouter : public vsr::RequestRouter {
     replica.commit_proposals();
   }
 
+  // Replaces the stored record of transactional_id, and fails over.
+  void change_transaction(const std::string& transactional_id, auto change) {
+    Replica& replica = get_replica({kConsumerGroupTopic, 0});
+    auto snapshot = format::decode_value<CoordinatorSnapshot>(
+        replica.machine->save_snapshot(format_version), format_version);
+    change(snapshot.value().transactions.records.at(transactional_id).value);
+    CHECK(replica.machine->load_snapshot(format::encode_value(*snapshot, format_version),
+                                         format_version));
+    fail_over_coordinator();
+  }
+
+  partition::ManualHost& get_host(GroupId group) { return get_replica(group).host; }
+  vsr::StateMachine& get_machine(GroupId group) { return *get_replica(group).machine; }
+
+  // That of the groups that start from now on.
+  FormatVersion format_version = format::kFormat1;
   std::size_t max_coordinator_size = kMaxCoordinatorSize;
   std::set<TopicId> deleted_topics;
   std::set<GroupId> held_groups;
@@ -126,6 +144,7 @@ class LocalRouter : public vsr::RequestRouter {
         group.topic == kConsumerGroupTopic
             ? make_coordinator(replica)
             : partition::create_partition(group, directory, replica.host, cache_, loop_);
+    if (format_version != format::kFormat1) replica.host.propose_format(format_version);
     replica.start_view();
     return replica;
   }

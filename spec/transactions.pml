@@ -1,0 +1,197 @@
+/*
+ * One transactional producer, its coordinator and one partition (docs/internals/transactions.md).
+ * Each step of a replicated group is atomic here. The producer keeps one epoch, and runs
+ * TRANSACTION_COUNT transactions of one batch each.
+ *
+ * A request names neither its transaction nor its attempt, as in Kafka's protocol. The producer can
+ * abandon its connection with a request on its way, which then arrives at any later time. Every
+ * update of the coordinator can arrive any number of times, in any order.
+ */
+#define TRANSACTION_COUNT 3
+#define MAX_ABANDON_COUNT 2
+#define NONE 255
+
+mtype = { add, produce, commit, abort, accepted, refused };
+
+typedef Request {
+  mtype kind;
+  byte connection;
+  byte proven_version;
+  byte transaction; /* Only the assertions read it. */
+}
+typedef Fence { byte connection; byte version }
+
+Request current;
+Request late[MAX_ABANDON_COUNT];
+mtype response;
+byte refusal_version;
+byte abandon_count;
+
+/* A position is twice the transaction's number, plus 1 while it is open. */
+byte coordinator_position;
+Fence coordinator_fence;
+bool is_committed[TRANSACTION_COUNT];
+/* By position. An update carries the decisions that were made when it was sent. */
+bool is_sent[2 * TRANSACTION_COUNT + 1];
+byte partition_position;
+Fence partition_fence;
+bool has_batch;
+
+#ifdef BUG_NO_FENCE
+#define ADMITS(fence, request) true
+#elif defined(BUG_ANY_RETRY_IS_PROOF)
+#define ADMITS(fence, request) \
+  (fence.version == 0 || fence.connection == request.connection || request.proven_version > 0)
+#else
+#define ADMITS(fence, request) \
+  (fence.version == 0 || fence.connection == request.connection || \
+   request.proven_version == fence.version)
+#endif
+
+inline bind_connection(fence, request) {
+  if
+  :: fence.connection != request.connection -> fence.connection = request.connection; fence.version++
+  :: else
+  fi
+}
+
+inline respond(is_current, result, fence_version) {
+  if
+  :: is_current -> response = result; refusal_version = fence_version
+  :: else
+  fi
+}
+
+inline handle_produce(request, is_current) {
+  if
+  :: partition_position % 2 == 0 -> assert(!is_current)
+  :: partition_position % 2 == 1 && !ADMITS(partition_fence, request) ->
+    respond(is_current, refused, partition_fence.version)
+  :: else ->
+    /* A batch of an earlier transaction has the expected sequence if its client reuses that. */
+    if
+    :: request.transaction < partition_position / 2 && is_committed[request.transaction]
+    :: else -> assert(request.transaction == partition_position / 2); has_batch = true
+    fi;
+    if
+    :: partition_fence.version > 0 -> bind_connection(partition_fence, request)
+    :: else
+    fi;
+    respond(is_current, accepted, 0)
+  fi
+}
+
+inline handle_at_coordinator(request, is_current) {
+  if
+  :: request.kind == commit && coordinator_position % 2 == 0 && coordinator_position > 0 &&
+     is_committed[coordinator_position / 2 - 1] -> respond(is_current, accepted, 0)
+  :: else ->
+    if
+    :: !ADMITS(coordinator_fence, request) -> respond(is_current, refused, coordinator_fence.version)
+    :: else ->
+      bind_connection(coordinator_fence, request);
+      if
+      :: request.kind == add ->
+        assert(request.transaction == coordinator_position / 2);
+        coordinator_position = coordinator_position | 1
+      :: request.kind != add && coordinator_position % 2 == 1 ->
+        assert(request.transaction == coordinator_position / 2);
+        is_committed[coordinator_position / 2] = (request.kind == commit);
+        coordinator_position++;
+        coordinator_fence.version++
+      :: else
+      fi;
+      is_sent[coordinator_position] = true;
+      respond(is_current, accepted, 0)
+    fi
+  fi
+}
+
+inline deliver_request(request, is_current) {
+  if
+  :: request.kind == produce -> handle_produce(request, is_current)
+  :: else -> handle_at_coordinator(request, is_current)
+  fi
+}
+
+inline deliver_update(position) {
+  if
+#ifdef BUG_UPDATE_HAS_NO_NUMBER
+  :: position != partition_position && (position % 2 == 0 || position > partition_position) ->
+#else
+  :: position > partition_position ->
+#endif
+    if
+    :: partition_position % 2 == 1 ->
+      /* The transaction is decided, and a committed one has its batch. */
+      assert(partition_position < coordinator_position);
+      assert(!is_committed[partition_position / 2] || has_batch);
+      has_batch = false;
+      if
+#ifndef BUG_ABORT_KEEPS_CONNECTION
+      :: !is_committed[partition_position / 2] ->
+        partition_fence.connection = NONE; partition_fence.version++
+#endif
+      :: else -> partition_fence.version = partition_fence.version + (partition_fence.version > 0)
+      fi
+    :: else
+    fi;
+    partition_position = position
+  :: else
+  fi
+}
+
+/* The coordinator answers AddPartitionsToTxn once the partition has opened the transaction. */
+#define IS_ANSWERED (response == accepted && (current.kind != add || partition_position % 2 == 1 && \
+                     partition_position == coordinator_position))
+#define IS_RUNNING (current.transaction < TRANSACTION_COUNT)
+
+init {
+  byte index;
+  current.kind = add;
+  coordinator_fence.version = 1;
+  do
+  :: atomic { IS_RUNNING && response == 0 -> deliver_request(current, true) }
+  :: atomic { response == refused -> response = 0; current.proven_version = refusal_version }
+  :: atomic { IS_ANSWERED ->
+      response = 0;
+      current.proven_version = 0;
+      if
+      :: current.kind == add -> current.kind = produce
+      :: current.kind == produce -> current.kind = commit
+      :: current.kind == produce -> current.kind = abort
+      :: else -> current.kind = add; current.transaction++
+      fi }
+  :: atomic { IS_RUNNING && abandon_count < MAX_ABANDON_COUNT ->
+      if
+      :: response == 0 ->
+        late[abandon_count].kind = current.kind;
+        late[abandon_count].connection = current.connection;
+        late[abandon_count].proven_version = current.proven_version;
+        late[abandon_count].transaction = current.transaction
+      :: else
+      fi;
+      abandon_count++;
+      response = 0;
+      current.connection++;
+      current.proven_version = 0;
+      if
+      :: current.kind == produce -> current.kind = abort
+      :: true
+      fi }
+  :: atomic {
+      select(index : 0 .. MAX_ABANDON_COUNT - 1);
+      if
+      :: late[index].kind != 0 -> deliver_request(late[index], false); late[index].kind = 0
+      :: else
+      fi;
+      index = 0 }
+  :: atomic {
+      select(index : 0 .. 2 * TRANSACTION_COUNT);
+      if
+      :: is_sent[index] -> deliver_update(index)
+      :: else
+      fi;
+      index = 0 }
+  od
+}
