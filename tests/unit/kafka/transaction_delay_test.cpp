@@ -1,4 +1,5 @@
 // Requests and markers that arrive late or twice. Each late request uses an abandoned connection.
+#include "partition/requests.h"
 #include "transaction_fixture.h"
 
 namespace vrlog::kafka {
