@@ -15,6 +15,7 @@
 #include "replica/transfer/messages.h"
 #include "storage/files.h"
 #include "storage/replica_files.h"
+#include "storage/segment/range_salvage.h"
 #include "storage/segment/salvage_reader.h"
 #include "storage/segment/segment_log.h"
 
@@ -81,7 +82,8 @@ class RecordPrinter {
     io::Disk& disk = io::get_linux_disk();
     const std::vector<storage::ListedSegment> segments =
         TRY(storage::list_segments(disk, directory));
-    if (!segments.empty()) position_ = segments.front().base_offset;
+    TRY(print_range_files(directory, group));
+    if (!segments.empty() && !position_) position_ = segments.front().base_offset;
     storage::SalvageReader reader(directory, group);
     while (position_) {
       const Buffer batches = TRY(reader.read_range(disk, {*position_, end}));
@@ -125,6 +127,24 @@ class RecordPrinter {
   }
 
  private:
+  Result<> print_range_files(const std::string& directory, GroupId group) {
+    io::Disk& disk = io::get_linux_disk();
+    const auto files = TRY(storage::list_newest_range_files(disk, directory));
+    if (files.empty()) return {};
+    print_line({{"type", "compacted"},
+                {"start_offset", files.front().start.value},
+                {"end_offset", files.back().end.value}});
+    for (position_ = files.front().start; position_ < files.back().end;) {
+      const auto range =
+          TRY(storage::salvage_range_files(disk, directory, group, files, *position_));
+      if (range.damage_end) skip_to_offset(*range.damage_end);
+      TRY(print_records(range.batches, true));
+      position_ = range.batches.empty() ? range.damage_end.value_or(files.back().end)
+                                        : storage::find_end_offset(range.batches);
+    }
+    return {};
+  }
+
   Result<> print_batches(Bytes batches, bool is_committed) {
     // Without a checkpoint, the segments overlap the other sources.
     if (position_) batches = batches.subspan(storage::measure_batches_before(batches, *position_));

@@ -11,8 +11,10 @@ namespace {
 
 constexpr const char* kSizeLimitKey = "max.message.bytes";
 constexpr const char* kTimestampTypeKey = "message.timestamp.type";
-// The copy can be larger than its source, and can have fewer replicas.
-constexpr std::array kOmittedKeys{kTimestampTypeKey, "retention.bytes", "min.insync.replicas"};
+// The copy can be larger than its source, can have fewer replicas, and is written later.
+constexpr std::array kOmittedKeys{kTimestampTypeKey, "retention.bytes", "min.insync.replicas",
+                                  "message.timestamp.after.max.ms",
+                                  "message.timestamp.before.max.ms"};
 // The limit of a new topic during the copy, because the source's may have been higher once. Every
 // cluster accepts it, and a repeated command recognizes it.
 constexpr std::uint64_t kTemporarySizeLimit = (8 << 20) - 1;
@@ -111,6 +113,11 @@ void print_report(const Json& report) {
   for (const Json& range : report.at("missing_ranges")) {
     make_line_printer("Missing: no survivor can read offsets [{start_offset}, {end_offset}).")(
         range);
+  }
+  if (report.at("has_mixed_revisions")) {
+    print_line(
+        "The records below offset {compacted_end_offset} may come from different compactions, so a "
+        "deleted key may have returned.");
   }
   if (report.at("committed_end_offset") < report.at("end_offset")) {
     print_line(

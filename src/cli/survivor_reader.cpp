@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 
+#include <map>
 #include <set>
 
 namespace vrlog::cli {
@@ -11,6 +12,7 @@ Result<> SurvivorReader::find_survivors(std::optional<std::int64_t> only_node_id
   node_ids.merge(partition_.at("target_nodes").get<std::set<std::int64_t>>());
   if (only_node_id) node_ids = {*only_node_id};
   std::set<Offset> committed_ends;
+  std::map<std::int64_t, std::uint64_t> revisions;
   std::vector<std::string> failures;
   std::tuple<ReplicaRead::LogView, std::uint64_t, std::int64_t> highest_rank;
   for (const std::int64_t node_id : node_ids) {
@@ -25,10 +27,14 @@ Result<> SurvivorReader::find_survivors(std::optional<std::int64_t> only_node_id
       }
       committed_end_ = std::max(committed_end_, read->committed_end);
       committed_ends.insert(read->committed_end);
+      compacted_end_ = std::max(compacted_end_, read->compacted_end);
+      revisions[node_id] = read->revision;
     } else {
       failures.push_back(read.error().message);
     }
   }
+  std::ranges::stable_sort(survivors_, std::greater{},
+                           [&](std::int64_t id) { return revisions.at(id); });
   position_ = start_;
   for (const Offset end : committed_ends) {
     if (end > start_) TRY(compare_batches(end - 1));
@@ -43,7 +49,9 @@ Result<> SurvivorReader::compare_batches(Offset offset) {
   for (const std::int64_t node_id : survivors_) {
     const ReplicaRead read = TRY(read_replica(node_id, offset));
     const std::optional<storage::BatchView> batch = storage::parse_batch(read.batches);
-    if (!batch || offset < read.start || offset >= read.committed_end) continue;
+    // Two revisions of a compacted range differ in one history too.
+    if (!batch || offset < std::max(read.start, read.compacted_end) || offset >= read.committed_end)
+      continue;
     const Buffer bytes = read.batches.slice(0, batch->get_size());
     if (!first) first.emplace(node_id, bytes);
     if (first->second == bytes) continue;
@@ -59,7 +67,12 @@ Result<Buffer> SurvivorReader::read_batches() {
   std::optional<Offset> damage_end;
   while (true) {
     const ReplicaRead read = TRY(read_survivors());
-    if (!read.damage_end) return accept_batches(read.batches);
+    if (!read.damage_end) {
+      const bool is_compacted = position_ < read.compacted_end;
+      Buffer batches = accept_batches(read);
+      if (!batches.empty() || !is_compacted) return batches;
+      continue;
+    }
     // The first read starts a repair, whose writes can hide records from it.
     if (std::exchange(damage_end, read.damage_end) == read.damage_end) skip_to_offset(*damage_end);
   }
@@ -75,6 +88,7 @@ Result<SurvivorReader::ReplicaRead> SurvivorReader::read_survivors() {
       read.batches = {};
     }
     if (read.committed_end > position_ && !read.batches.empty()) return read;
+    if (read.compacted_end > position_ && !read.damage_end) return read;
     reads.push_back(std::move(read));
   }
   // The logs of one view are prefixes of each other, and have every record of earlier commits.
@@ -90,15 +104,20 @@ Result<SurvivorReader::ReplicaRead> SurvivorReader::read_survivors() {
 
 Json SurvivorReader::make_report() const {
   Json missing_ranges = Json::array();
-  std::int64_t record_count = position_ - start_;
+  std::int64_t record_count = position_ - start_ - removed_count_;
   for (const auto& [start, end] : missing_ranges_) {
     missing_ranges.push_back({{"start_offset", start.value}, {"end_offset", end.value}});
     record_count -= end - start;
   }
-  return {{"surviving_nodes", survivors_},   {"unreachable_nodes", unreachable_nodes_},
-          {"start_offset", start_.value},    {"committed_end_offset", committed_end_.value},
-          {"end_offset", position_.value},   {"record_count", record_count},
-          {"missing_ranges", missing_ranges}};
+  return {{"surviving_nodes", survivors_},
+          {"unreachable_nodes", unreachable_nodes_},
+          {"start_offset", start_.value},
+          {"committed_end_offset", committed_end_.value},
+          {"end_offset", position_.value},
+          {"record_count", record_count},
+          {"missing_ranges", missing_ranges},
+          {"compacted_end_offset", compacted_end_.value},
+          {"has_mixed_revisions", revisions_.size() > 1 || revisions_.contains(0)}};
 }
 
 Result<SurvivorReader::ReplicaRead> SurvivorReader::read_replica(std::int64_t node_id,
@@ -120,23 +139,39 @@ Result<SurvivorReader::ReplicaRead> SurvivorReader::read_replica(std::int64_t no
       .committed_end = get_offset("committed_end_offset"),
       .log_view = {response.at("log_position").at(0), response.at("log_position").at(1)},
       .head = response.at("log_position").at(2),
-      .batches = Buffer::copy_from(to_bytes(batches))};
+      .batches = Buffer::copy_from(to_bytes(batches)),
+      // Release 1.5.0 sends neither.
+      .compacted_end = Offset{response.value("compacted_end_offset", std::int64_t{0})},
+      .revision = response.value("revision", std::uint64_t{0})};
   if (!response.at("damage_end_offset").is_null())
     read.damage_end = get_offset("damage_end_offset");
   return read;
 }
 
-Buffer SurvivorReader::accept_batches(const Buffer& batches) {
-  BufferBuilder accepted(batches.size());
-  Bytes rest = batches;
+Buffer SurvivorReader::accept_batches(const ReplicaRead& read) {
+  const auto pass_removed_offsets = [&](Offset end) {
+    end = std::max(position_, std::min(end, read.compacted_end));
+    removed_count_ += end - std::exchange(position_, end);
+  };
+  if (position_ < std::max(compacted_end_, read.compacted_end)) revisions_.insert(read.revision);
+  BufferBuilder accepted(read.batches.size());
+  Bytes rest = read.batches;
   while (const std::optional<storage::BatchView> batch = storage::take_batch(rest)) {
     // DeleteRecords can leave start_ inside a batch.
     const Offset first_offset = std::max(batch->get_base_offset(), start_);
+    // Another revision can have ended the batch earlier, because its later records were replaced.
+    if (first_offset < position_ && batch->get_end_offset() > position_ &&
+        position_ < compacted_end_) {
+      skip_to_offset(batch->get_end_offset());
+    }
     if (first_offset < position_ || batch->get_end_offset() <= position_) continue;
+    pass_removed_offsets(first_offset);
     skip_to_offset(first_offset);
+    removed_count_ += batch->get_offset_count() - batch->get_record_count();
     accepted.append(batch->get_bytes());
     position_ = batch->get_end_offset();
   }
+  if (read.batches.empty()) pass_removed_offsets(read.compacted_end);
   return accepted.finish();
 }
 

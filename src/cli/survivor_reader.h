@@ -1,4 +1,5 @@
 #pragma once
+#include <set>
 
 #include "cli/admin_client.h"
 #include "storage/segment/batch_view.h"
@@ -36,6 +37,8 @@ class SurvivorReader {
     std::uint64_t head = 0;
     Buffer batches;
     std::optional<Offset> damage_end;
+    Offset compacted_end;
+    std::uint64_t revision = 0;
   };
 
   Result<ReplicaRead> read_replica(std::int64_t node_id, Offset offset);
@@ -44,17 +47,23 @@ class SurvivorReader {
   // Fails if two survivors have different batches at offset.
   Result<> compare_batches(Offset offset);
   // Returns those of batches that follow position_, and advances it past them.
-  Buffer accept_batches(const Buffer& batches);
+  Buffer accept_batches(const ReplicaRead& read);
   void skip_to_offset(Offset offset);
 
   AdminClient& client_;
   Json partition_;
+  // The newest revision comes first.
   std::vector<std::int64_t> survivors_;
   std::vector<std::int64_t> unreachable_nodes_;
   Offset start_;
   Offset committed_end_;
   Offset position_;
   std::vector<std::pair<Offset, Offset>> missing_ranges_;
+  // The highest of any survivor, and the revisions that have supplied the records below it.
+  Offset compacted_end_;
+  std::set<std::uint64_t> revisions_;
+  // The offsets below position_ that compaction has left without a record.
+  std::int64_t removed_count_ = 0;
 };
 
 }  // namespace vrlog::cli

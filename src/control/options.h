@@ -22,7 +22,7 @@ struct ControlOptions {
   Duration record_deletion_delay = 5min;
   // The one switch of log compaction. While it is false, cleanup.policy=compact is refused. See
   // journal/design/log-compaction.md.
-  bool allows_compaction = false;
+  bool allows_compaction = true;
   // A permit for `node upgrade` ends if the process that holds it still runs after this long.
   Duration permit_timeout = 5min;
   // A rebalance copies at most this many replicas to one node at a time.

@@ -41,6 +41,8 @@ Json make_response(const replica::SalvageRecords::Reply& reply) {
       {"committed_end_offset", reply.stored.end.value},
       {"log_position", {reply.log_view.epoch.value, reply.log_view.view.value, reply.head.value}},
       {"batches", absl::Base64Escape(std::string(to_string_view(reply.batches)))},
+      {"compacted_end_offset", reply.compacted_end.value},
+      {"revision", reply.revision},
       {"damage_end_offset", reply.damage_end ? Json(reply.damage_end->value) : Json()}};
 }
 

@@ -225,14 +225,14 @@ struct SizeCounter {
 };
 
 void write_record_body(auto& writer, const Record& record, std::int64_t base_timestamp,
-                       std::size_t index) {
+                       std::size_t offset_delta) {
   const auto write_nullable_bytes = [&](const std::optional<std::string_view>& bytes) {
     writer.write_varint(encode_zigzag(bytes ? bytes->size() : UINT64_MAX));
     if (bytes) writer.write_bytes(to_bytes(*bytes));
   };
   writer.write_varint(0);
   writer.write_varint(encode_zigzag(record.timestamp - base_timestamp));
-  writer.write_varint(encode_zigzag(index));
+  writer.write_varint(encode_zigzag(offset_delta));
   write_nullable_bytes(record.key);
   write_nullable_bytes(record.value);
   writer.write_varint(encode_zigzag(record.headers.size()));
@@ -242,14 +242,21 @@ void write_record_body(auto& writer, const Record& record, std::int64_t base_tim
   }
 }
 
-[[gnu::flatten]] void append_records(BufferBuilder& output, std::span<const Record> records) {
+std::size_t get_offset_delta(std::span<const Record> records, std::size_t index,
+                             const BatchOptions& options) {
+  return options.sparse_base_offset ? records[index].offset - *options.sparse_base_offset : index;
+}
+
+[[gnu::flatten]] void append_records(BufferBuilder& output, std::span<const Record> records,
+                                     const BatchOptions& options) {
   for (std::size_t index = 0; index < records.size(); ++index) {
+    const std::size_t offset_delta = get_offset_delta(records, index, options);
     SizeCounter counter;
-    write_record_body(counter, records[index], records.front().timestamp, index);
+    write_record_body(counter, records[index], records.front().timestamp, offset_delta);
     const std::uint64_t length = encode_zigzag(counter.size);
     VarintWriter writer{output.extend(get_varint_size(length) + counter.size)};
     writer.write_varint(length);
-    write_record_body(writer, records[index], records.front().timestamp, index);
+    write_record_body(writer, records[index], records.front().timestamp, offset_delta);
   }
 }
 
@@ -388,7 +395,7 @@ Buffer build_batch(std::span<const Record> records, const BatchOptions& options)
         kTypicalFramingSize + record.key.value_or("").size() + record.value.value_or("").size();
   BufferBuilder batch(capacity);
   batch.extend(kBatchHeaderSize);
-  append_records(batch, records);
+  append_records(batch, records, options);
   if (options.compression != Compression::kNone) {
     const Buffer payload =
         compress_bytes(options.compression, Bytes(batch).subspan(kBatchHeaderSize));
@@ -402,7 +409,8 @@ Buffer build_batch(std::span<const Record> records, const BatchOptions& options)
   batch_field::Magic::store(header, kBatchMagic);
   batch_field::Attributes::store(
       header, options.attributes | static_cast<std::uint16_t>(options.compression));
-  batch_field::LastOffsetDelta::store(header, records.size() - 1);
+  batch_field::LastOffsetDelta::store(header,
+                                      get_offset_delta(records, records.size() - 1, options));
   batch_field::BaseTimestamp::store(header, records.front().timestamp);
   batch_field::ProducerId::store(header, options.producer_id);
   batch_field::ProducerEpoch::store(header, options.producer_epoch);

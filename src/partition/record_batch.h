@@ -69,7 +69,7 @@ struct RecordHeader {
 
 // Refers to bytes that it does not own.
 struct Record {
-  // build_batch ignores it.
+  // build_batch ignores it without BatchOptions::sparse_base_offset.
   Offset offset;
   std::int64_t timestamp = 0;
   std::optional<std::string_view> key;
@@ -86,6 +86,8 @@ struct BatchOptions {
   std::int32_t base_sequence = -1;
   // The bits other than the codec.
   std::uint16_t attributes = 0;
+  // Makes the records keep their distances from this offset, which is at most that of the first.
+  std::optional<Offset> sparse_base_offset;
 };
 
 // Returns a batch as a producer sends it. records must not be empty.

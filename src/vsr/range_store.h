@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "base/buffer.h"
@@ -21,6 +22,8 @@ class RangeStore {
 
   // Returns the files that the applied state names, by increasing offset.
   virtual std::vector<format::RangeFile> list_files() const = 0;
+  // Returns the offset below which the applied state is compacted, and its revision.
+  virtual std::pair<Offset, std::uint64_t> get_end_and_revision() const = 0;
   // Returns those of them that are absent or damaged.
   virtual std::vector<format::RangeFile> list_missing_files() const = 0;
   // Whether file is durable, and no read has found damage in it.

@@ -90,7 +90,7 @@ Plan generate_plan(std::uint64_t seed, Random& random) {
     plan.node.format_versions.max = format::kSupportedVersions.max;
   }
   if (seed % 5 == 3) {
-    plan.is_compacted = plan.node.control.allows_compaction = true;
+    plan.is_compacted = true;
     plan.node.format_versions.max = format::kSupportedVersions.max;
     plan.node.segments.compaction_memory_size = choose_value(random, {512, 1 << 20});
     plan.node.segments.range_file_size = choose_value(random, {1 << 10, 8 << 10, 1 << 20});

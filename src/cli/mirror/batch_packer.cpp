@@ -48,13 +48,18 @@ PackedRecords pack_records(const SourceChunk& chunk, std::size_t first_index, Of
                            bool should_renumber) {
   const auto build_batch = should_renumber ? build_renumbered_batch : partition::build_batch;
   BufferBuilder output;
+  const auto is_within_reach = [&, max_offset = base_offset +
+                                                (kMaxPackedOffsetCount - 1)](std::size_t index) {
+    return index < chunk.records.size() &&
+           (should_renumber || chunk.records[index].offset <= max_offset);
+  };
   std::size_t total_size = 0;
   std::size_t largest_size = 0;
   std::size_t start = first_index;
-  for (std::size_t batch_count = 1; start < chunk.records.size(); ++batch_count) {
+  for (std::size_t batch_count = 1; is_within_reach(start); ++batch_count) {
     std::size_t size = storage::kBatchHeaderSize;
     std::size_t end = start;
-    for (; end < chunk.records.size() && can_share_batch(chunk, start, end); ++end) {
+    for (; is_within_reach(end) && can_share_batch(chunk, start, end); ++end) {
       const std::size_t next_size = size + estimate_size(chunk.records[end], should_renumber);
       if (end > start && next_size > std::min(kMaxBatchSize, max_size)) break;
       size = next_size;
@@ -65,13 +70,15 @@ PackedRecords pack_records(const SourceChunk& chunk, std::size_t first_index, Of
     const bool is_full =
         total_size > max_size || largest_size * batch_count > partition::kMaxDecompressedSize;
     if (is_full && batch_count > 1) break;
-    const Buffer batch = build_batch(std::span(chunk.records).subspan(start, end - start),
-                                     {.compression = compression});
+    const Buffer batch = build_batch(
+        std::span(chunk.records).subspan(start, end - start),
+        {.compression = compression,
+         .sparse_base_offset = should_renumber ? std::nullopt : std::optional(base_offset)});
     partition::append_mirrored_batch(output, batch, base_offset, chunk.has_append_time[start]);
-    base_offset += static_cast<std::int64_t>(end - start);
+    base_offset += storage::BatchView(batch).get_offset_count();
     start = end;
   }
-  return {output.finish(), start - first_index};
+  return {output.finish(), start - first_index, base_offset};
 }
 
 }  // namespace vrlog::cli

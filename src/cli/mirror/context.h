@@ -34,6 +34,8 @@ struct MirrorContext {
   std::map<std::string, CodecRequirement> codec_requirements;
   // The limits that are no lower in the source than the target enforces, as of the last listing.
   RetentionKeysByTopic keys_within_source_retention;
+  // The topics whose copy keeps the gaps of compaction. A change of policy removes no gap.
+  std::set<std::string> compacted_topics;
 };
 
 }  // namespace vrlog::cli

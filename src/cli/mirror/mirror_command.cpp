@@ -106,11 +106,13 @@ class Mirror {
     const TopicSizes topics = TRY(topics_.prepare_topics());
     is_finished_ = topics.empty();
     if (is_finished_) return {};
+    for (const auto& [name, partition_count] : topics) unconnected_target_.expect_topic(name);
     add_known_brokers();
     if (!context_.source_groups)
       context_.source_groups = TRY(create_source_groups(context_.options.source_properties));
     codec_requirements_ = context_.codec_requirements;
     promotion_counts_ = context_.promotion_counts;
+    compacted_topics_ = context_.compacted_topics;
     target_topic_ids_ = context_.target_topic_ids;
     ProgressTracker tracker(context_);
     CopyPositions positions = TRY(tracker.find_copy_positions(topics));
@@ -190,6 +192,7 @@ class Mirror {
   MirrorResult<bool> sync_metadata(ProgressTracker& tracker, const TopicSizes& topics) {
     if (TRY(topics_.prepare_topics()) != topics || context_.promotion_counts != promotion_counts_ ||
         context_.target_topic_ids != target_topic_ids_ ||
+        context_.compacted_topics != compacted_topics_ ||
         context_.codec_requirements != codec_requirements_)
       return false;
     Result<SourceCommits> commits = groups_.fetch_source_commits(topics);
@@ -204,12 +207,13 @@ class Mirror {
   const std::string configured_addresses_ =
       context_.options.source_properties.at(kBootstrapProperty);
   // Its copies share no connection.
-  const TargetCluster unconnected_target_ = context_.target;
+  TargetCluster unconnected_target_ = context_.target;
   TopicSynchronizer topics_{context_};
   GroupSynchronizer groups_{context_};
   // As of the start of the session.
   decltype(MirrorContext::promotion_counts) promotion_counts_;
   decltype(MirrorContext::target_topic_ids) target_topic_ids_;
+  decltype(MirrorContext::compacted_topics) compacted_topics_;
   decltype(MirrorContext::codec_requirements) codec_requirements_;
   // The error of the last topic that was abandoned.
   Result<> topic_result_;
@@ -221,7 +225,7 @@ Result<> run_mirror(const Arguments& arguments) {
   TRY(load_rdkafka());
   MirrorOptions options = TRY(parse_mirror_options(arguments));
   TargetCluster target = TRY(TargetCluster::create_client(arguments));
-  if (options.should_follow && arguments.get_texts("--topic").size() > 1)
+  if (options.should_follow && (options.topics.size() > 1 || !options.topic_patterns.empty()))
     target.limit_retry_duration(kMaxSharedRetryDuration);
   MirrorContext context{
       .options = std::move(options), .target = std::move(target), .admin = AdminClient(arguments)};

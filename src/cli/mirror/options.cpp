@@ -16,7 +16,7 @@ Option make_path_option(std::string name, std::string description) {
 }  // namespace
 
 std::vector<Option> make_mirror_options() {
-  Option topic = make_list("--topic", "A topic to copy.");
+  Option topic = make_list("--topic", "A topic to copy, or a pattern of topics with * and ?.");
   topic.is_required = true;
   std::vector<Option> options{
       {.name = "--from",
@@ -81,12 +81,18 @@ Result<MirrorOptions> parse_mirror_options(const Arguments& arguments) {
   if (arguments.has_value("--replicas"))
     options.replica_count = arguments.get_integer("--replicas");
   for (const std::string& topic : arguments.get_texts("--topic")) {
+    if (topic.find_first_of("*?") != std::string::npos) {
+      options.topic_patterns.push_back(topic);
+      continue;
+    }
     TRY(control::validate_topic_name(topic));
     options.topics.insert(topic);
   }
   TRY(check_repeated_keys(arguments, "--config"));
   for (const auto& [name, value] : arguments.get_key_values("--config"))
     options.setting_overrides[name] = TRY(control::normalize_setting(name, value));
+  if (options.should_renumber && control::has_cleanup_policy(options.setting_overrides, "compact"))
+    return make_error(ErrorCode::kInvalidArgument, "--renumber contradicts cleanup.policy=compact");
   return options;
 }
 

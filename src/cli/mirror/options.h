@@ -14,6 +14,8 @@ struct MirrorOptions {
   // The configuration of librdkafka.
   Properties source_properties;
   std::set<std::string> topics;
+  // As in a shell. They select further topics of the source.
+  std::vector<std::string> topic_patterns;
   // Empty means all groups.
   std::vector<std::string> groups;
   // Normalized topic settings that replace those of the source.

@@ -38,6 +38,7 @@ Result<> RecordCopier::start_reading() {
   reader_ = TRY(SourceReader::create_reader(options_.source_properties, options_.timeout));
   for (const auto& [id, position] : positions_) {
     if (position.anchor) anchors_.set_anchor(id, *position.anchor);
+    if (position.is_compacted) verifier_.allow_gaps(id.topic);
     TRY(reader_->start_partition(id, position.source_offset, position.initial_source_end));
     status_.record_copy(id, position.source_offset, 0);
     status_.record_source_end(id, position.initial_source_end);
@@ -63,7 +64,7 @@ MirrorResult<> RecordCopier::copy_records(const std::stop_token& stop) {
     if (reader_->has_backlog()) next_chunks = std::async(std::launch::async, read_chunks);
     for (const auto& [id, chunk] : chunks) {
       status_.record_source_end(id, chunk.high_watermark);
-      if (!options_.should_renumber) TRY(attach_topic(id.topic, check_no_gap(id, chunk)));
+      if (!options_.should_renumber) TRY(attach_topic(id.topic, check_gaps(id, chunk)));
     }
     TRY(verify_chunks(chunks));
     if (chunks.size() == 1 && !options_.should_renumber)
@@ -80,7 +81,19 @@ bool RecordCopier::is_complete() const {
   });
 }
 
-Result<> RecordCopier::check_no_gap(const PartitionId& id, const SourceChunk& chunk) const {
+Result<> RecordCopier::check_gaps(const PartitionId& id, const SourceChunk& chunk) const {
+  if (const CopyPosition& position = positions_.at(id); position.is_compacted) {
+    Offset end{position.target_end};
+    for (const partition::Record& record : chunk.records) {
+      if (record.offset - end >= kMaxPackedOffsetCount) {
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "{} has no record in offsets [{}, {}), which no batch can span; {}",
+                          id.describe_partition(), end, record.offset, kRenumberAdvice);
+      }
+      end = std::max(end, record.offset + 1);
+    }
+    return {};
+  }
   std::int64_t expected = positions_.at(id).source_offset;
   for (const partition::Record& record : chunk.records)
     expected += record.offset.value == expected ? 1 : 0;
@@ -118,9 +131,9 @@ MirrorResult<> RecordCopier::verify_chunks(const SourceChunks& chunks) {
 }
 
 void RecordCopier::advance_position(const PartitionId& id, std::size_t record_count,
-                                    std::int64_t source_end) {
+                                    std::int64_t source_end, Offset target_end) {
   CopyPosition& position = positions_.at(id);
-  position.target_end += static_cast<std::int64_t>(record_count);
+  position.target_end = target_end.value;
   position.source_offset = source_end;
   status_.record_target_end(id, position.target_end);
   status_.record_copy(id, source_end, record_count);
@@ -130,24 +143,28 @@ void RecordCopier::pipeline_records(const PartitionId& id, const SourceChunk& ch
   const CopyPosition& position = positions_.at(id);
   auto next = std::ranges::lower_bound(chunk.records, Offset{position.source_offset}, {},
                                        &partition::Record::offset);
-  std::queue<std::int64_t> record_counts;
+  // The record count and the end offset of each append in flight.
+  std::queue<std::pair<std::size_t, Offset>> appends;
+  Offset start{position.target_end};
   const auto pack_next = [&] {
     if (next == chunk.records.end()) return Buffer();
-    const PackedRecords packed = pack_records(chunk, next - chunk.records.begin(), next->offset,
+    const PackedRecords packed = pack_records(chunk, next - chunk.records.begin(), start,
                                               std::min(max_append_size_, kPipelinedAppendSize),
                                               position.compression, /*should_renumber=*/false);
-    const std::int64_t end_offset =
-        next->offset.value + static_cast<std::int64_t>(packed.record_count);
-    if (!retention_guard_.reserve_extent(id, {next->offset.value, end_offset, end_offset,
+    const std::int64_t end_offset = packed.end_offset.value;
+    if (!retention_guard_.reserve_extent(id, {start.value, end_offset, end_offset,
                                               static_cast<std::int64_t>(packed.batches.size())}))
       return Buffer();
-    next += record_counts.emplace(packed.record_count);
+    appends.emplace(packed.record_count, packed.end_offset);
+    next += static_cast<std::ptrdiff_t>(packed.record_count);
+    start = packed.end_offset;
     return packed.batches;
   };
   // append_next_records repeats a failed append, and handles its error.
   std::ignore = target_.pipeline_appends(id, pack_next, [&] {
-    advance_position(id, record_counts.front(), position.source_offset + record_counts.front());
-    record_counts.pop();
+    const auto [record_count, end] = appends.front();
+    advance_position(id, record_count, end.value, end);
+    appends.pop();
   });
 }
 
@@ -155,6 +172,7 @@ MirrorResult<> RecordCopier::append_next_records(SourceChunks& chunks) {
   struct Append {
     std::size_t record_count = 0;
     std::int64_t source_end = 0;
+    Offset target_end;
   };
   std::map<PartitionId, Append> appends;
   std::map<PartitionId, Buffer> batches;
@@ -183,12 +201,11 @@ MirrorResult<> RecordCopier::append_next_records(SourceChunks& chunks) {
     // The rest is for the names and headers of the request.
     if (round_size > 0 && round_size + packed.batches.size() > max_request_size_ / 4 * 3) break;
     const auto last = first + static_cast<std::ptrdiff_t>(packed.record_count - 1);
-    appends[id] = {packed.record_count, last->offset.value + 1};
-    const CopyExtent extent{
-        .start_offset = position.target_end,
-        .end_offset = position.target_end + static_cast<std::int64_t>(packed.record_count),
-        .source_end = last->offset.value + 1,
-        .size = static_cast<std::int64_t>(packed.batches.size())};
+    appends[id] = {packed.record_count, last->offset.value + 1, packed.end_offset};
+    const CopyExtent extent{.start_offset = position.target_end,
+                            .end_offset = packed.end_offset.value,
+                            .source_end = last->offset.value + 1,
+                            .size = static_cast<std::int64_t>(packed.batches.size())};
     TRY(attach_topic(id.topic, retention_guard_.reserve_extent(id, extent)));
     round_size += packed.batches.size();
     batches[id] = std::move(packed.batches);
@@ -204,7 +221,7 @@ MirrorResult<> RecordCopier::append_next_records(SourceChunks& chunks) {
       max_append_size_ = max_size / 2;
     } else {
       TRY(attach_topic(id.topic, check_append_result(id, result)));
-      advance_position(id, append.record_count, append.source_end);
+      advance_position(id, append.record_count, append.source_end, append.target_end);
     }
   }
   return adopt_target_ends(conflicts);

@@ -38,13 +38,14 @@ class RecordCopier {
 
  private:
   bool is_complete() const;
-  Result<> check_no_gap(const PartitionId& id, const SourceChunk& chunk) const;
+  Result<> check_gaps(const PartitionId& id, const SourceChunk& chunk) const;
   // Verifies that chunks were read from the log that was copied so far.
   MirrorResult<> verify_chunks(const SourceChunks& chunks);
   // Sends the records of chunk in overlapping requests, up to the first error. A request can then
   // succeed after its predecessor was refused, which is safe only if offsets are kept.
   void pipeline_records(const PartitionId& id, const SourceChunk& chunk);
-  void advance_position(const PartitionId& id, std::size_t record_count, std::int64_t source_end);
+  void advance_position(const PartitionId& id, std::size_t record_count, std::int64_t source_end,
+                        Offset target_end);
   // Sends some records of chunks, and removes the chunks that are wholly copied.
   MirrorResult<> append_next_records(SourceChunks& chunks);
   // Continues after the records that another mirror, or a request without a response, has stored.

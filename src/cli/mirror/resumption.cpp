@@ -78,6 +78,7 @@ MirrorResult<CopyPositions> ProgressTracker::find_copy_positions(const TopicSize
     positions[id] = {progress.target_end, progress.source_offset, source_ends_.at(id),
                      identified_ids_.contains(id) ? progress.anchor : std::nullopt,
                      progress.source_topic_id};
+    positions[id].is_compacted = context_.compacted_topics.contains(id.topic);
   }
   // A skip can take several batches, so its destination is stored first.
   TRY(store_progress());
@@ -279,9 +280,13 @@ MirrorResult<ProgressMap> ProgressTracker::advance_progress(ProgressMap progress
   return progress;
 }
 
-// An unchanged promotion_count is no proof, because release 1.4.0 does not raise it.
+// An unchanged promotion_count is no proof, because release 1.4.0 does not raise it. That release
+// cannot run beside a compacted topic.
 Result<bool> ProgressTracker::is_copied_end(const PartitionId& id, const CopyProgress& progress) {
   if (context_.status.get_target_end(id) == progress.target_end) return true;
+  if (context_.compacted_topics.contains(id.topic) && progress.promotion_count &&
+      progress.promotion_count == context_.promotion_counts.at(id.topic))
+    return true;
   const std::int64_t offset = progress.target_end - 1;
   if (!progress.anchor || !progress.is_renumbered(offset)) return false;
   // The two identities differ if the record has kSourceOffsetHeader.
@@ -295,6 +300,7 @@ MirrorResult<std::set<PartitionId>> ProgressTracker::verify_anchors(const Progre
     if (entry.anchor) anchors[id] = *entry.anchor;
   }
   if (!verifier_) verifier_ = TRY(SourceVerifier::create_verifier(context_.options));
+  for (const std::string& topic : context_.compacted_topics) verifier_->allow_gaps(topic);
   auto compared_ids = verifier_->verify_records(std::move(anchors));
   if (!compared_ids) verifier_.reset();
   return compared_ids;

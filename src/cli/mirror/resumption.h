@@ -18,6 +18,8 @@ struct CopyPosition {
   // Identifies the source once it has deleted the anchors.
   std::optional<std::string> source_topic_id;
   partition::Compression compression{};
+  // The source may have offsets without records, and the target keeps them.
+  bool is_compacted = false;
 };
 
 using CopyPositions = std::map<PartitionId, CopyPosition>;

@@ -148,6 +148,17 @@ Result<RdkafkaPointer<rd_kafka_event_t>> SourceClient::wait_for_result(rd_kafka_
   return event;
 }
 
+Result<std::vector<std::string>> SourceClient::list_topics() {
+  const rd_kafka_metadata_t* metadata = nullptr;
+  TRY(check_error(rdkafka::rd_kafka_metadata(get_handle(), 1, nullptr, &metadata, kSourceTimeoutMs),
+                  "the list of topics"));
+  const auto owner = own_object(metadata, rdkafka::rd_kafka_metadata_destroy);
+  std::vector<std::string> names;
+  for (const auto& topic : std::span(metadata->topics, metadata->topic_cnt))
+    names.emplace_back(topic.topic);
+  return names;
+}
+
 Result<std::int32_t> SourceClient::fetch_partition_count(const std::string& topic) {
   // A broker that has just booted, or a topic that has just been created, can cause a wrong denial.
   constexpr int kDenialCount = 6;

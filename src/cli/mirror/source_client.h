@@ -29,6 +29,8 @@ class SourceClient {
  public:
   static Result<std::unique_ptr<SourceClient>> create_client(Properties properties);
 
+  // Returns the topics that the user may describe.
+  Result<std::vector<std::string>> list_topics();
   // Returns kNotFound if the topic does not exist.
   Result<std::int32_t> fetch_partition_count(const std::string& topic);
   // Asks a leader of the topic, as request_topic_id describes.

@@ -89,7 +89,8 @@ Result<bool> SourceVerifier::compare_record(const PartitionId& id, RecordIdentit
                                             const SourceChunk& chunk) const {
   const bool is_present =
       !chunk.records.empty() && chunk.records.front().offset.value == expected.source_offset;
-  if (is_present ? identify_record(chunk.records.front()) == expected : allows_gaps_)
+  if (is_present ? identify_record(chunk.records.front()) == expected
+                 : allows_gaps_ || compacted_topics_.contains(id.topic))
     return is_present;
   return make_divergence_error(id,
                                fmt::format("the source's record at offset={} differs from its copy",

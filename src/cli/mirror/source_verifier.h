@@ -20,13 +20,14 @@ class SourceVerifier {
   static Result<SourceVerifier> create_verifier(const MirrorOptions& options);
 
   // Returns the partitions whose record it has compared. A record that retention has removed is no
-  // error, nor is one that compaction has removed if the mirror renumbers. Discard the verifier
-  // after an error.
+  // error, nor is one that compaction has removed if the mirror renumbers or allows gaps. Discard
+  // the verifier after an error.
   MirrorResult<std::set<PartitionId>> verify_records(
       std::map<PartitionId, RecordIdentity> expected);
   Result<std::string> fetch_topic_id(const std::string& topic) {
     return client_->fetch_topic_id(topic);
   }
+  void allow_gaps(const std::string& topic) { compacted_topics_.insert(topic); }
   // A verification that waits for a slow source then ends with an error.
   void set_stop_token(std::stop_token stop) { stop_ = std::move(stop); }
 
@@ -45,6 +46,7 @@ class SourceVerifier {
   std::stop_token stop_;
   Duration timeout_{};
   bool allows_gaps_ = false;
+  std::set<std::string> compacted_topics_;
 };
 
 }  // namespace vrlog::cli

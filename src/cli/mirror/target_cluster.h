@@ -35,6 +35,7 @@ class TargetCluster {
   using AppendResults = std::map<PartitionId, protocol::ProducePartitionResponse>;
 
   static Result<TargetCluster> create_client(const Arguments& arguments);
+  void expect_topic(const std::string& topic) { client_.expect_topic(topic); }
 
   Result<std::string> fetch_cluster_id();
   MirrorResult<std::map<PartitionId, PartitionRange>> list_ranges(const TopicSizes& topics);

@@ -1,6 +1,7 @@
 #include "cli/mirror/topic_sync.h"
 
 #include <absl/strings/numbers.h>
+#include <fnmatch.h>
 
 #include "control/topic_settings.h"
 #include "control/topic_state.h"
@@ -27,7 +28,26 @@ bool has_lower_limit(const Properties& settings, const std::string& key, const J
 
 }  // namespace
 
+Result<> TopicSynchronizer::add_matching_topics() {
+  const std::vector<std::string>& patterns = context_.options.topic_patterns;
+  if (patterns.empty()) return {};
+  for (const std::string& name : TRY(context_.source->list_topics())) {
+    const auto matches = [&](const std::string& pattern) {
+      return ::fnmatch(pattern.c_str(), name.c_str(), 0) == 0;
+    };
+    // Kafka's internal topics have that prefix.
+    if (name.starts_with("__") || !control::validate_topic_name(name) ||
+        std::ranges::none_of(patterns, matches) || !matched_names_.insert(name).second)
+      continue;
+    names_.insert(name);
+    context_.target.expect_topic(name);
+  }
+  if (!matched_names_.empty()) return {};
+  return make_error(ErrorCode::kNotFound, "no topic of the source matches {:?}", patterns.front());
+}
+
 MirrorResult<TopicSizes> TopicSynchronizer::prepare_topics() {
+  TRY(add_matching_topics());
   std::map<std::string, Json> targets = TRY(list_targets());
   // No topic is created unless the source can serve all of them.
   source_sizes_.clear();
@@ -54,6 +74,8 @@ MirrorResult<TopicSizes> TopicSynchronizer::prepare_topics() {
     context_.target_topic_ids[name] = target.at("topic_id");
     Properties settings = source_settings_.at(name);
     settings.merge(target.at("config").get<Properties>());
+    if (!context_.options.should_renumber && control::has_cleanup_policy(settings, "compact"))
+      context_.compacted_topics.insert(name);
     context_.codec_requirements[name] = get_codec_requirement(context_.options, settings);
     std::optional<std::uint64_t>& promotion_count = context_.promotion_counts[name];
     promotion_count.reset();
@@ -148,11 +170,11 @@ Result<Properties> TopicSynchronizer::fetch_settings(const std::string& name) {
   if (!source_settings) return tl::unexpected(source_settings.error());
   const std::string policy =
       source_settings->try_emplace("cleanup.policy", SourceSetting{"delete"}).first->second.value;
-  if (policy.find("compact") != std::string::npos && !context_.options.should_renumber) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "topic {:?} has cleanup.policy={:?} in the source, which leaves gaps between "
-                      "offsets; {}",
-                      name, policy, kRenumberAdvice);
+  // The translation of committed offsets needs every renumbered record.
+  if (policy.find("compact") != std::string::npos && context_.options.should_renumber) {
+    settings.emplace(control::kCleanupPolicyKey, "delete");
+    context_.status.print_notice(
+        fmt::format("topic {:?}: a renumbered copy is not compacted", name));
   }
   // Kafka ignores the retention limits of any other topic, also of one whose policy list is empty.
   const bool has_retention = policy.find("delete") != std::string::npos;
@@ -166,6 +188,11 @@ Result<Properties> TopicSynchronizer::fetch_settings(const std::string& name) {
   }
   for (const auto& [key, setting] : *source_settings) {
     if (control::is_inert_setting(key) && !setting.is_explicit) continue;
+    // Kafka 4 limits timestamps by default, and a target without that feature would refuse it.
+    if (key != control::kCleanupPolicyKey &&
+        control::find_compaction_setting({{key, setting.value}}) &&
+        (!setting.is_explicit || !TRY(has_timestamp_limits(name, key))))
+      continue;
     if (setting.delayed_value && !settings.contains(key)) {
       context_.status.print_notice(fmt::format(
           "topic {:?}: the shorter {} is not copied until its delay in the source has ended", name,
@@ -174,6 +201,17 @@ Result<Properties> TopicSynchronizer::fetch_settings(const std::string& name) {
     if (!settings.contains(key)) copy_setting(name, key, setting, settings);
   }
   return settings;
+}
+
+Result<bool> TopicSynchronizer::has_timestamp_limits(const std::string& name,
+                                                     const std::string& key) {
+  const Json status = TRY(context_.admin.call_operation("cluster.status", {{"max_groups", 0}}));
+  if (has_feature(FormatVersion{status.at("format_level").get<std::uint16_t>()},
+                  Feature::kCompaction))
+    return true;
+  context_.status.print_notice(
+      fmt::format("topic {:?}: {} is not copied before the target is finalized", name, key));
+  return false;
 }
 
 void TopicSynchronizer::copy_setting(const std::string& name, const std::string& key,

@@ -29,6 +29,10 @@ class TopicSynchronizer {
   }
 
  private:
+  // Starts copying the source's new topics that match a pattern.
+  Result<> add_matching_topics();
+  // Returns whether the target accepts key, and otherwise says that it is not copied.
+  Result<bool> has_timestamp_limits(const std::string& name, const std::string& key);
   // Stops copying the promoted topics, and returns the other topics of the target by name.
   Result<std::map<std::string, Json>> list_targets();
   Result<Properties> fetch_settings(const std::string& name);
@@ -46,6 +50,8 @@ class TopicSynchronizer {
 
   MirrorContext& context_;
   std::set<std::string> names_ = context_.options.topics;
+  // Those that have ever been in names_, so that a pattern adds none twice.
+  std::set<std::string> matched_names_ = names_;
   // What prepare_topics has read, by topic.
   TopicSizes source_sizes_;
   std::map<std::string, Properties> source_settings_;

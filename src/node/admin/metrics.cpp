@@ -116,6 +116,14 @@ void add_storage_metrics(MetricSet& set, const storage::StorageStatistics& stora
   set.add_counter("deleted_segments", "Segments deleted.", segments.deleted_segment_count);
   set.add_counter("scrubbed_bytes", "Bytes that the scrubber verified.", segments.scrubbed_bytes);
   set.add_counter("damaged_ranges", "Damaged segment ranges found.", segments.damaged_range_count);
+  set.add_counter("compaction_passes", "Compaction passes that have ended.",
+                  segments.compaction_pass_count);
+  set.add_counter("compaction_failures", "Compaction passes that were postponed.",
+                  segments.compaction_failure_count);
+  set.add_counter("compaction_input_bytes", "Bytes that compaction has examined.",
+                  segments.compaction_input_bytes);
+  set.add_counter("compaction_removed_bytes", "Bytes that compaction has removed.",
+                  segments.compaction_removed_bytes);
   set.add_counter("repaired_bytes", "Segment bytes repaired from peers.", segments.repaired_bytes);
 }
 

@@ -136,7 +136,8 @@ void Compactor::finish_pass(Offset scan_end, MonotonicTime start_time, const Res
     log_debug("event=partition_compacted group={} end_offset={} duration_ms={}", context_.group,
               log_.compaction.end_offset, (now - start_time) / 1ms);
     ++statistics.compaction_pass_count;
-    examined_end_ = std::max(examined_end_, scan_end);
+    if (std::exchange(examined_end_, std::max(examined_end_, scan_end)) >= scan_end)
+      next_tombstone_pass_time_ = now + (kTombstonePassIntervalFactor * (now - start_time));
     failure_count_ = 0;
     slice_count_ = std::max(slice_count_ / 2, 1U);
   } else {
@@ -148,7 +149,6 @@ void Compactor::finish_pass(Offset scan_end, MonotonicTime start_time, const Res
       slice_count_ = std::min(2 * slice_count_, kMaxSliceCount);
   }
   next_pass_time_ = now + (kMinPassInterval * (1U << failure_count_));
-  next_tombstone_pass_time_ = now + (kTombstonePassIntervalFactor * (now - start_time));
   cancel_pass();
   schedule_review(Duration::zero());
 }

@@ -52,6 +52,9 @@ class RangeFileStore final : public vsr::RangeStore {
   std::function<Result<>(io::Disk&, std::uint64_t)> make_space_check() const;
 
   std::vector<format::RangeFile> list_files() const override;
+  std::pair<Offset, std::uint64_t> get_end_and_revision() const override {
+    return {log_.compaction.end_offset, log_.compaction.revision};
+  }
   std::vector<format::RangeFile> list_missing_files() const override { return missing_files_; }
   bool has_file(const format::RangeFile& file) const override {
     return intact_files_.contains(file);

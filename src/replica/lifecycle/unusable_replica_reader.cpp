@@ -1,6 +1,7 @@
 #include "replica/lifecycle/unusable_replica_reader.h"
 
 #include "replica/transfer/salvage_source.h"
+#include "storage/segment/range_salvage.h"
 #include "storage/segment/segment_log.h"
 
 namespace vrlog::replica {
@@ -9,6 +10,7 @@ UnusableReplicaReader::UnusableReplicaReader(const GroupType& type, std::string 
                                              GroupId group, const SurvivingLog& log)
     : type_(type),
       segment_directory_(std::move(segment_directory)),
+      group_(group),
       reader_(segment_directory_, group),
       state_(log.get_state()),
       entries_(log.get_entries()) {
@@ -23,7 +25,13 @@ Result<SalvageRecords::Reply> UnusableReplicaReader::read_records(io::Disk& disk
   if (!stored_range_) stored_range_ = TRY(find_stored_range(disk));
   SalvageRecords::Reply reply{*stored_range_, state_.log_view};
   start = std::max(start, reply.stored.start);
-  if (start < reply.stored.end) {
+  if (!range_files_.empty()) reply.compacted_end = range_files_.back().end;
+  if (start < reply.compacted_end) {
+    const storage::SalvagedRange range =
+        TRY(storage::salvage_range_files(disk, segment_directory_, group_, range_files_, start));
+    reply.batches = range.batches;
+    reply.damage_end = range.damage_end;
+  } else if (start < reply.stored.end) {
     add_stored_batches(TRY(read_stored_batches(disk, start)), {start, reply.stored.end}, reply);
   } else {
     add_entry_batches(type_, entries_, start, reply);
@@ -46,6 +54,12 @@ Result<vsr::OffsetRange> UnusableReplicaReader::find_stored_range(io::Disk& disk
   vsr::OffsetRange range{.end = state_.checkpoint.end_offset};
   if (!segments.empty())
     range = {segments.front().base_offset, std::max(range.end, segments.back().base_offset)};
+  range_files_ = TRY(storage::list_newest_range_files(disk, segment_directory_));
+  if (!range_files_.empty()) {
+    range = {segments.empty() ? range_files_.front().start
+                              : std::min(range.start, range_files_.front().start),
+             std::max(range.end, range_files_.back().end)};
+  }
   while (true) {
     const Buffer batches = TRY(read_stored_batches(disk, range.end));
     if (batches.empty()) return range;

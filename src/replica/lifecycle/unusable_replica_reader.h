@@ -25,11 +25,13 @@ class UnusableReplicaReader {
 
   const GroupType& type_;
   std::string segment_directory_;
+  GroupId group_;
   storage::SalvageReader reader_;
   format::DurableState state_;
   std::vector<std::pair<storage::OffsetInterval, Buffer>> runs_;
   std::vector<format::Entry> entries_;
   std::optional<vsr::OffsetRange> stored_range_;
+  std::vector<format::RangeFile> range_files_;
 };
 
 }  // namespace vrlog::replica

@@ -149,6 +149,11 @@ struct SalvageRecords {
     Buffer batches;
     // The end of the damaged range that contains start.
     std::optional<Offset> damage_end;
+    // Below it, compaction has removed the offsets between start and the batches, and between them.
+    // A reply from there without batches or damage means that no record remains below it.
+    Offset compacted_end;
+    // That of the compacted records, or 0 if it is unknown.
+    std::uint64_t revision = 0;
 
     static void visit_fields(auto& self, auto& field) {
       field("stored", self.stored);
@@ -156,6 +161,8 @@ struct SalvageRecords {
       field("head", self.head);
       field("batches", self.batches);
       field("damage_end", self.damage_end);
+      field("compacted_end", self.compacted_end, Feature::kCompaction);
+      field("revision", self.revision, Feature::kCompaction);
     }
   };
 
@@ -370,6 +377,11 @@ struct ReplicaCallReply {
   // The first precedes the encoding at version, and the second follows the decoding.
   void clear_newer_fields(FormatVersion version) {
     if (CallFailure* failure = find_legacy_failure(version)) failure->code = ErrorCause::kNone;
+    auto* salvaged = std::get_if<SalvageRecords::Reply>(&result);
+    if (salvaged != nullptr && !has_feature(version, Feature::kCompaction)) {
+      salvaged->compacted_end = {};
+      salvaged->revision = 0;
+    }
   }
   void derive_newer_fields(FormatVersion version) {
     if (CallFailure* failure = find_legacy_failure(version))

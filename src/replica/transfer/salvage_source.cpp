@@ -1,6 +1,7 @@
 #include "replica/transfer/salvage_source.h"
 
 #include "storage/files.h"
+#include "storage/segment/range_salvage.h"
 #include "storage/segment/salvage_reader.h"
 
 namespace vrlog::replica {
@@ -71,13 +72,16 @@ void add_entry_batches(const GroupType& type, std::span<const format::Entry> ent
   reply.batches = chunk.finish();
 }
 
-void salvage_records(HostedReplica& replica, Offset start, CallCallback on_done) {
+namespace {
+
+void read_segments(HostedReplica& replica, Offset start, SalvageRecords::Reply reply,
+                   CallCallback on_done) {
   vsr::RecordStore& records = *replica.get_machine().get_record_store();
-  const vsr::ReplicaStatus status = replica.get_protocol().get_status();
-  SalvageRecords::Reply reply{records.get_stored_range(), status.log_view, status.head};
-  const Offset low_watermark = replica.get_type().get_low_watermark(replica.get_machine());
-  reply.stored.start = std::clamp(low_watermark, reply.stored.start, reply.stored.end);
-  start = std::max(start, reply.stored.start);
+  // An interrupted state transfer has discarded the records before the segments.
+  if (const Offset first = records.get_stored_range().start; start < first) {
+    reply.damage_end = first;
+    return on_done(std::move(reply));
+  }
   if (start >= reply.stored.end)
     return read_unconfirmed_tail(replica, start, std::move(reply), std::move(on_done));
   auto on_chunk = [&replica, &records, start, reply,
@@ -91,6 +95,41 @@ void salvage_records(HostedReplica& replica, Offset start, CallCallback on_done)
     read_damaged_range(replica, *damage, std::move(reply), std::move(on_done));
   };
   records.read_chunk(start, kChunkSize, std::move(on_chunk));
+}
+
+void read_range_files(HostedReplica& replica, Offset start, SalvageRecords::Reply reply,
+                      CallCallback on_done) {
+  const auto range = std::make_shared<Result<storage::SalvagedRange>>();
+  const GroupId group = replica.get_group();
+  vsr::RangeStore& store = replica.get_machine().get_record_store()->get_range_store();
+  auto read = [=, files = store.list_files()](io::Disk& disk, const std::string& path) {
+    *range =
+        storage::salvage_range_files(disk, storage::get_segment_path(path), group, files, start);
+    return Result<>();
+  };
+  auto on_read = [range, reply = std::move(reply), on_done = std::move(on_done)]() mutable {
+    if (!*range) return on_done(make_call_failure(range->error()));
+    reply.batches = (*range)->batches;
+    reply.damage_end = (*range)->damage_end;
+    on_done(std::move(reply));
+  };
+  replica.get_store().submit_replica_work(group, std::move(read), std::move(on_read));
+}
+
+}  // namespace
+
+void salvage_records(HostedReplica& replica, Offset start, CallCallback on_done) {
+  vsr::RecordStore& records = *replica.get_machine().get_record_store();
+  const vsr::ReplicaStatus status = replica.get_protocol().get_status();
+  SalvageRecords::Reply reply{records.get_stored_range(), status.log_view, status.head};
+  const Offset low_watermark = replica.get_type().get_low_watermark(replica.get_machine());
+  std::tie(reply.compacted_end, reply.revision) = records.get_range_store().get_end_and_revision();
+  if (reply.compacted_end > low_watermark) reply.stored.start = low_watermark;
+  reply.stored.start = std::clamp(low_watermark, reply.stored.start, reply.stored.end);
+  start = std::max(start, reply.stored.start);
+  if (start < reply.compacted_end)
+    return read_range_files(replica, start, std::move(reply), std::move(on_done));
+  read_segments(replica, start, std::move(reply), std::move(on_done));
 }
 
 }  // namespace vrlog::replica

@@ -154,7 +154,7 @@ def test_only_settings_that_are_satisfied_are_accepted(shared_cluster):
               "min.cleanable.dirty.ratio": "0.25"}
     for key, value in [("unclean.leader.election.enable", "true"), ("flush.messages", "0"),
                        ("min.cleanable.dirty.ratio", "nan"),
-                       ("message.timestamp.after.max.ms", "1")]:
+                       ("message.timestamp.after.max.ms", "-1")]:
         with pytest.raises(confluent_kafka.KafkaException, match=f"INVALID_CONFIG.*{key}"):
             admin.create_topics([NewTopic("tuned", 1, 3, config={key: value})])["tuned"].result()
     admin.create_topics([NewTopic("tuned", 1, 3, config=config)])["tuned"].result()

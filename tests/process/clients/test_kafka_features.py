@@ -231,10 +231,10 @@ def test_deletes_group_with_its_offsets(shared_cluster, topic):
 
 
 @pytest.mark.parametrize("new_topic, expected_code", [
-    (NewTopic("compacted", 1, 3, config={"cleanup.policy": "compact"}), KafkaError.INVALID_CONFIG),
+    (NewTopic("compacted", 1, 3, config={"cleanup.policy": "compost"}), KafkaError.INVALID_CONFIG),
     (NewTopic("misspelled", 1, 3, config={"retension.ms": "1"}), KafkaError.INVALID_CONFIG),
     (NewTopic("five-replicas", 1, 5), KafkaError.INVALID_REPLICATION_FACTOR),
-    (NewTopic("two-replicas", 1, 2), KafkaError.INVALID_REPLICATION_FACTOR),
+    (NewTopic("four-replicas", 1, 4), KafkaError.INVALID_REPLICATION_FACTOR),
     (NewTopic("../path", 1, 3), KafkaError.TOPIC_EXCEPTION),
 ])
 def test_refuses_unsupported_topics(shared_cluster, new_topic, expected_code):

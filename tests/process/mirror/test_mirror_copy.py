@@ -84,13 +84,10 @@ def test_keeps_commits_of_target_consumers(kafka, target):
     assert [read_commits(target, group) for group in kafka.commits] == [{0: 9}, {}, {0: 10}]
 
 
-def test_refuses_or_renumbers_compacted_topic(kafka, target):
+def test_renumbers_compacted_topic(kafka, target):
     kafka.topics[TOPIC] = [log := MockLog(100)]
     kafka.settings = {"cleanup.policy": "compact", "retention.ms": "1000"}
     log.append_values([b"a", b"b", b"c"], offset_step=10)
-    assert "--renumber" in get_refusal(kafka, target)
-    assert not target.query_admin("topic", "list")["topics"]
-
     expected = {50: 0, 100: 0, 101: 1, 110: 1, 111: 2, 121: 3}
     kafka.commits = {f"at-{offset}": {0: offset} for offset in expected}
     run_mirror(kafka, target, "--renumber")

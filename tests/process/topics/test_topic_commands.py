@@ -31,7 +31,7 @@ def test_topic_lifecycle(shared_cluster):
 
 
 @pytest.mark.parametrize("arguments", [
-    ["../path"], ["a\nb"], ["x", "--replicas=5"], ["x", "--config=cleanup.policy=compact"],
+    ["../path"], ["a\nb"], ["x", "--replicas=5"], ["x", "--config=cleanup.policy=compost"],
     ["x", "--config=retention.ms=soon"], ["x", "--partitions=2000000000"],
 ])
 def test_invalid_topic_is_refused(shared_cluster, arguments):

@@ -29,7 +29,7 @@ TEST(Topics, RefuseInvalidArguments) {
       {R"({"name": "t", "partitions": -1})", "an integer"},
       {R"({"name": "t", "partitions": 10001})", "partitions=10001"},
       {R"({"name": "t", "replicas": 2})", "replicas is 2"},
-      {R"({"name": "t", "config": {"cleanup.policy": "compact"}})", "use delete"},
+      {R"({"name": "t", "config": {"cleanup.policy": "compress"}})", "use delete"},
       {R"({"name": "t", "config": {"retention": "1"}})", "supported keys"},
       {R"({"name": "t", "config": {"retention.ms": "1y"}})", "units"},
       {R"({"name": "t", "config": {"retention.ms": "999999999999999d"}})", "not an integer"},

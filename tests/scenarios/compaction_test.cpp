@@ -1,0 +1,223 @@
+// A compacted partition whose members fail, return and move. "k=v" stands for a record, and "k" for
+// a tombstone.
+#include <gmock/gmock.h>
+
+#include "fault_cluster.h"
+#include "partition/record_batch.h"
+
+namespace vrlog::control {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class Compaction : public testing::Test {
+ protected:
+  static FaultClusterOptions make_options() {
+    FaultClusterOptions options{.node_count = 4,
+                                .topic_config = {{"cleanup.policy", "compact"},
+                                                 {"delete.retention.ms", 1000},
+                                                 {"max.compaction.lag.ms", 1}}};
+    options.node_options.idle_audit_rate = 0;
+    options.node_options.entry_cache_size = 1024;
+    options.node_options.transfer_chunk_size = 512;
+    options.node_options.segments.range_file_size = 4096;
+    return options;
+  }
+
+  static protocol::ProduceRequest make_keyed_append(std::string_view text,
+                                                    const std::string& topic = "events") {
+    const std::size_t separator = text.find('=');
+    partition::Record record{.key = text.substr(0, separator)};
+    if (separator != std::string_view::npos) record.value = text.substr(separator + 1);
+    return {.topics = {{topic, {{0, partition::build_batch({&record, 1})}}}}};
+  }
+
+  void append_texts(int node, const Values& texts, const std::string& topic = "events") {
+    for (const std::string& text : texts)
+      cluster.retry_request(node, make_keyed_append(text, topic));
+  }
+
+  void append_keys(int node, int count, std::uint32_t seed = 1) {
+    for (int index = 0; index < count; ++index)
+      append_texts(node, {fmt::format("key{}={}", index, make_filler(500, seed + index))});
+  }
+
+  Values read_log(int node, const std::string& topic = "events") {
+    Values texts;
+    for (std::int64_t offset = 0, end = 1; offset < end;) {
+      const auto result = cluster.retry_request(node, make_fetch(offset, topic), kFetchVersion);
+      end = result.high_watermark;
+      EXPECT_TRUE(partition::for_each_record(result.records, [&](const partition::Record& record) {
+        texts.emplace_back(record.key.value());
+        if (record.value) texts.back() += fmt::format("={}", *record.value);
+        offset = record.offset.value + 1;
+      }));
+    }
+    return texts;
+  }
+
+  // Returns the content of each range file by its name.
+  std::map<std::string, Buffer> read_range_files(int node) {
+    std::map<std::string, Buffer> files;
+    for (const std::string& path : cluster.get_files(node).list_files()) {
+      if (path.ends_with(".range")) files[path] = cluster.get_files(node).read_file(path);
+    }
+    return files;
+  }
+
+  void expect_identical_files(const NodeIds& nodes) {
+    cluster.run_for(10s);
+    std::set<std::vector<std::string>> contents;
+    for (const int node : nodes) {
+      std::vector<std::string> content;
+      for (const auto& [path, bytes] : read_range_files(node))
+        content.emplace_back(to_string_view(bytes));
+      EXPECT_THAT(content, testing::Not(IsEmpty()));
+      contents.insert(content);
+    }
+    EXPECT_EQ(contents.size(), 1);
+    EXPECT_EQ(cluster.call_admin(nodes.front(), "cluster.verify").at("is_consistent"), true);
+  }
+
+  void alter_topic(const std::string& name, const Json& config) {
+    cluster.call_admin(1, "topic.alter", {{"name", name}, {"config", config}});
+  }
+
+  FaultCluster cluster{make_options()};
+};
+
+TEST_F(Compaction, KeepsAKeyDeletedOnAMemberThatMissedItsTombstone) {
+  append_texts(1, {"deleted=1", "kept=1", "other=1"});
+  cluster.run_for(5s);
+  cluster.stop_nodes({1});
+  append_texts(2, {"deleted"});
+  append_keys(2, 10);
+  cluster.run_for(10s);
+  const Values expected = read_log(2);
+  ASSERT_THAT(expected, SizeIs(12));
+  cluster.start_nodes({1});
+  cluster.wait_until([&] { return cluster.find_replica(1).at("role") == "primary"; }, "a handover");
+  EXPECT_EQ(read_log(1), expected);
+  expect_identical_files({1, 2, 3});
+}
+
+TEST_F(Compaction, CommitsNoRangeThatOnlyThePrimaryStores) {
+  for (const int node : {2, 3}) {
+    cluster.get_node(node).machine.set_disk_hook([](const environment::DiskOperation& operation) {
+      const bool is_refused = operation.kind == environment::DiskOperationKind::kWrite &&
+                              operation.path.find(".range") != std::string_view::npos;
+      return is_refused ? environment::DiskFault::kNoSpace : environment::DiskFault::kNone;
+    });
+  }
+  append_texts(1, {"a=1", "a=2", "b=1"});
+  cluster.run_for(20s);
+  cluster.power_off_nodes({1});
+  EXPECT_THAT(read_log(2), ElementsAre("a=1", "a=2", "b=1"));
+}
+
+TEST_F(Compaction, RefillsAMemberBeforeItVotes) {
+  append_keys(1, 40);
+  cluster.run_for(10s);
+  cluster.kill_nodes({3});
+  cluster.get_node(3).wipe_disk();
+  cluster.start_nodes({3});
+  const auto is_backup = [&] {
+    const Json replica = cluster.find_replica(3);
+    EXPECT_TRUE(replica.is_null() || replica.at("is_damaged") == false);
+    return !replica.is_null() && replica.at("role") == "backup";
+  };
+  cluster.run_for(10ms);
+  cluster.wait_until(is_backup, "the refill");
+  EXPECT_THAT(read_range_files(3), SizeIs(read_range_files(1).size()));
+  expect_identical_files({1, 2, 3});
+}
+
+TEST_F(Compaction, MovesWhileTheDonorCompacts) {
+  append_keys(1, 40);
+  cluster.call_admin(1, "partition.move",
+                     {{"topic", "events"}, {"partition", 0}, {"nodes", {4, 2, 3}}});
+  for (std::uint32_t round = 2; round < 6; ++round) {
+    append_keys(2, 40, round * 100);
+    cluster.run_for(400ms);
+  }
+  cluster.move_partition({4, 2, 3});
+  expect_identical_files({2, 3, 4});
+  EXPECT_THAT(read_log(4), SizeIs(40));
+}
+
+TEST_F(Compaction, RepairsADifferentFileOnEachMember) {
+  append_keys(1, 40);
+  cluster.run_for(10s);
+  const Values expected = read_log(1);
+  cluster.stop_nodes({1, 2, 3});
+  for (const int node : {1, 2, 3}) {
+    const std::string path = std::next(read_range_files(node).begin(), node)->first;
+    node == 1 ? cluster.get_files(node).remove_tree(path)
+              : cluster.get_files(node).truncate_file(path, 100);
+  }
+  cluster.start_nodes({1, 2, 3});
+  EXPECT_EQ(read_log(1), expected);
+  cluster.poll_admin(1, "cluster.verify", {}, {{"is_consistent", true}});
+  expect_identical_files({1, 2, 3});
+}
+
+TEST_F(Compaction, ReportsARangeThatEveryMemberHasLost) {
+  append_keys(1, 10);
+  cluster.run_for(10s);
+  for (const int node : {1, 2, 3})
+    cluster.get_files(node).remove_tree(read_range_files(node).begin()->first);
+  const Json result = cluster.call_admin(1, "cluster.verify");
+  EXPECT_THAT(result.at("differences").dump(), testing::HasSubstr("compacted offsets [0, "));
+  const auto response = cluster.try_request(1, make_fetch(0), kFetchVersion).value();
+  EXPECT_NE(kafka::get_first_partition(response).error, protocol::kNoError);
+  const Json salvaged =
+      cluster.call_admin(1, "partition.read_replica",
+                         {{"topic", "events"}, {"partition", 0}, {"node_id", 1}, {"offset", 0}});
+  EXPECT_GT(salvaged.at("damage_end_offset"), 0);
+}
+
+TEST_F(Compaction, StartsOnlyAfterTheUndoDelay) {
+  cluster.create_topic("plain", {{1, 2, 3}}, {{"max.compaction.lag.ms", 1}});
+  append_texts(1, {"a=1", "a=2"}, "plain");
+  for (const char* policy : {"compact", "delete", " delete, compact"}) {
+    alter_topic("plain", {{"cleanup.policy", policy}});
+    cluster.run_for(4min);
+    EXPECT_THAT(read_log(1, "plain"), SizeIs(2));
+  }
+  cluster.run_for(2min);
+  EXPECT_THAT(read_log(1, "plain"), ElementsAre("a=2"));
+}
+
+TEST_F(Compaction, AppliesRetentionOnlyWithTheDeletePolicyAndAfterTheDelay) {
+  alter_topic("events", {{"retention.ms", 1000}});
+  append_texts(1, {"a=1"});
+  EXPECT_EQ(kafka::get_first_partition(cluster.try_request(1, make_deletion(1)).value()).error,
+            protocol::kPolicyViolation);
+  cluster.run_for(10s);
+  alter_topic("events", {{"cleanup.policy", "delete"}});
+  cluster.run_for(4min);
+  EXPECT_THAT(cluster.read_values(1), SizeIs(1));
+  cluster.run_for(2min);
+  EXPECT_THAT(cluster.read_values(1), IsEmpty());
+}
+
+TEST_F(Compaction, RefusesARecordWithoutAKeyOrOutsideTheTimestampLimits) {
+  const auto get_error = [&](const protocol::ProduceRequest& request) {
+    return kafka::get_first_partition(cluster.try_request(1, request).value()).error.value;
+  };
+  EXPECT_EQ(get_error(make_append("value")), 87);
+  alter_topic("events", {{"message.timestamp.before.max.ms", "1h"}});
+  cluster.run_for(1s);
+  EXPECT_EQ(get_error(make_keyed_append("a=1")), 32);
+}
+
+TEST_F(Compaction, BlocksARevertAndNamesTheRemedy) {
+  const Result<Json> result = cluster.try_admin(1, "upgrade.revert", {{"format_version", 7}});
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, testing::HasSubstr("cleanup.policy of topic \"events\""));
+}
+
+}  // namespace
+}  // namespace vrlog::control

@@ -1,0 +1,112 @@
+// Compaction of a partition with transactional records.
+#include "compaction_fixture.h"
+
+namespace vrlog::partition {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class CompactedTransaction : public CompactionTest {
+ protected:
+  void update_transaction(bool is_open, std::vector<std::uint64_t> committed_numbers = {}) {
+    const TransactionUpdate update{"id", 7, {0, number_, is_open}, std::move(committed_numbers)};
+    ASSERT_EQ(primary.run_query(UpdateTransactionRequest{update}).status, Status::kOk);
+  }
+
+  void append_in_transaction(const std::string& text) {
+    update_transaction(true);
+    const Buffer batch = make_keyed_batch({text}, {.producer_id = 7,
+                                                   .producer_epoch = 0,
+                                                   .base_sequence = sequence_++,
+                                                   .attributes = storage::kTransactionalBit});
+    const auto call = primary.submit_request<AppendReply>(
+        make_append_request(TransactionalAppendRequest{"id", {}, batch}));
+    ASSERT_EQ(primary.wait_for_reply(call).get_body().status, Status::kOk);
+  }
+
+  void commit_transaction() { update_transaction(false, {number_++}); }
+  void abort_transaction() {
+    ++number_;
+    update_transaction(false);
+  }
+
+  std::vector<AbortedRange> list_aborted_ranges() {
+    const FetchRequest request{.isolation = Isolation::kCommitted};
+    return primary.run_query(request).transactions.value().aborted_ranges;
+  }
+
+ private:
+  std::uint64_t number_ = 0;
+  std::int32_t sequence_ = 0;
+};
+
+TEST_F(CompactedTransaction, RemovesAbortedRecordsWhichReplaceNothing) {
+  append_texts({"a=1", "b=1"});
+  append_in_transaction("a=aborted");
+  append_in_transaction("b");
+  abort_transaction();
+  append_in_transaction("c=1");
+  commit_transaction();
+  compact_log();
+  EXPECT_THAT(read_log(), ElementsAre("0:a=1", "1:b=1", "5:c=1", "6:marker"));
+  // Without its marker, a client would take the producer's later records for aborted.
+  EXPECT_THAT(list_aborted_ranges(), IsEmpty());
+}
+
+TEST_F(CompactedTransaction, StopsAtAnOpenTransaction) {
+  append_texts({"a=1", "a=2", "b=1"});
+  append_in_transaction("a=3");
+  append_texts({"b=2"});
+  compact_log();
+  EXPECT_THAT(read_log(), ElementsAre("1:a=2", "2:b=1", "3:a=3", "4:b=2"));
+  commit_transaction();
+  compact_log();
+  EXPECT_THAT(read_log(), ElementsAre("3:a=3", "4:b=2", "5:marker"));
+}
+
+TEST_F(CompactedTransaction, KeepsARecordWithTheKeyOfAMarker) {
+  const std::string abort_key("\0\0\0\0", 4);
+  const std::string commit_key("\0\0\0\1", 4);
+  append_texts({abort_key + "=1", commit_key + "=2"});
+  append_in_transaction("a=1");
+  abort_transaction();
+  append_in_transaction("a=2");
+  commit_transaction();
+  compact_log();
+  EXPECT_THAT(read_log(),
+              ElementsAre("0:" + abort_key + "=1", "1:" + commit_key + "=2", "4:a=2", "5:marker"));
+}
+
+TEST_F(CompactedTransaction, HonoursACommittedTombstoneBetweenAbortsThatSpanSpills) {
+  append_texts({"a=1"});
+  for (const bool is_committed : {false, true, false}) {
+    append_in_transaction(is_committed ? "a" : "a=aborted");
+    append_updates(60, 60);
+    is_committed ? commit_transaction() : abort_transaction();
+  }
+  compact_log();
+  run_for(kDeleteRetentionMs * 1ms);
+  EXPECT_THAT(read_log(), SizeIs(61));
+  EXPECT_FALSE(replay_log().contains("a"));
+}
+
+TEST_F(CompactedTransaction, ListsAnAbortUntilItsLastRecordIsRemoved) {
+  append_in_transaction("a=aborted");
+  append_updates(60, 60);
+  append_in_transaction("b=aborted");
+  abort_transaction();
+  append_texts({"last=1"});
+  wait_for_command();
+  set_policy(std::nullopt);
+  run_for(1s);
+  ASSERT_THAT(read_log(), testing::Contains("61:b=aborted"));
+  EXPECT_THAT(read_log(), testing::Contains("62:marker"));
+  EXPECT_THAT(list_aborted_ranges(), SizeIs(1));
+  compact_log();
+  EXPECT_THAT(read_log(), SizeIs(61));
+}
+
+}  // namespace
+}  // namespace vrlog::partition
