@@ -18,7 +18,7 @@ build_targets = cmake --preset $(1) --log-level=WARNING && \
 
 .PHONY: bench build run test lint package releases docs clean
 .PHONY: build-sanitizers test-sanitizers test-mutations test-mutation-sample check-models
-.PHONY: test-deployment build-tests build-packages test-packages
+.PHONY: test-deployment test-kafka build-tests build-packages test-packages
 .NOTPARALLEL:
 
 build: build-packages
@@ -39,6 +39,11 @@ test: build-tests
 # The Helm chart and the Grafana dashboard. Without an installed Helm, it needs micromamba.
 test-deployment: test-packages build build/helm/helm build/prometheus/prometheus
 	$(AS_ROOT) $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) tests/deployment
+
+# Streams, Connect and MirrorMaker 2 of the Kafka 4 distribution in KAFKA_HOME. It needs a JDK.
+test-kafka: test-packages build
+	$(if $(KAFKA_HOME),,$(error set KAFKA_HOME to the directory of a Kafka 4 distribution))
+	KAFKA_HOME=$(abspath $(KAFKA_HOME)) $(PYTHON) -m pytest --numprocesses 3 tests/kafka
 
 build-sanitizers: test-packages
 	$(call build_targets,asan,all)

@@ -3,10 +3,10 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from suite import (active_partitions, cases, command_cases, compression_cases, connections,
-                   dense_nodes, disruption_cases, fairness_cases, lookup_cases, mirror_cases,
-                   partition_rolls, pod_roll, release_cases, request_cases, slow_nodes, state_cases,
-                   stock_clients, stock_faults, storage_cases, view_cases)
+from suite import (active_partitions, cases, command_cases, compaction_cases, compression_cases,
+                   connections, dense_nodes, disruption_cases, fairness_cases, lookup_cases,
+                   mirror_cases, partition_rolls, pod_roll, release_cases, request_cases,
+                   slow_nodes, state_cases, stock_clients, stock_faults, storage_cases, view_cases)
 from suite.experiment import Experiment
 
 
@@ -48,6 +48,10 @@ CASES = {
     "compression": Case(compression_cases.measure_compression),
     "compressed-batches": Case(compression_cases.measure_compressed_batches),
     "compressed-rebuild": Case(compression_cases.measure_compressed_rebuild),
+    "compaction": Case(compaction_cases.measure_throughput),
+    "compaction-keys": Case(compaction_cases.measure_key_counts),
+    "compaction-space": Case(compaction_cases.measure_space),
+    "compaction-roll": Case(compaction_cases.measure_interference),
     "sizes": Case(cases.measure_record_sizes),
     "partitions": Case(cases.measure_partition_counts),
     "active-partitions": Case(active_partitions.measure_active_partitions),

@@ -33,8 +33,8 @@ Result<> SurvivorReader::find_survivors(std::optional<std::int64_t> only_node_id
       failures.push_back(read.error().message);
     }
   }
-  std::ranges::stable_sort(survivors_, std::greater{},
-                           [&](std::int64_t id) { return revisions.at(id); });
+  std::ranges::sort(survivors_, std::greater{},
+                    [&](std::int64_t id) { return std::pair(revisions.at(id), -id); });
   position_ = start_;
   for (const Offset end : committed_ends) {
     if (end > start_) TRY(compare_batches(end - 1));

@@ -21,7 +21,15 @@ Status AppendHandler::find_mirror_refusal(const vsr::Request& request) const {
     return Status::kInvalidRequest;
   if (context_.config.is_deleted || context_.is_disk_full()) return get_refusal_status();
   if (BatchView(request.body).get_base_offset() != next_offset_) return Status::kOffsetOutOfRange;
-  if (!is_skip_batch(request.body)) return Status::kOk;
+  if (!is_skip_batch(request.body)) {
+    // The sender's metadata can be behind a revert.
+    const bool takes_gaps = has_feature(context_.host.get_format_version(), Feature::kCompaction);
+    for (Bytes rest = request.body; const auto batch = storage::take_batch(rest);) {
+      if (!takes_gaps && batch->get_record_count() < batch->get_offset_count())
+        return Status::kSealed;
+    }
+    return Status::kOk;
+  }
   // An AppendReply has format 1, which lacks kUnsupportedVersion.
   if (context_.host.get_format_version() < SkipOffsetsCommand::kFirstVersion)
     return Status::kSealed;

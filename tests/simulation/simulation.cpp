@@ -185,8 +185,7 @@ class Simulation {
   void send_first_requests() {
     if (random_.generate_bool(0.3)) random_.choose_element(producers_).append_batch();
     if (!consumers_.empty() || !random_.generate_bool(0.3)) return;
-    consumers_.emplace_back(make_client_context(random_.choose_element(histories_)),
-                            plan_.retention_size > 0, 0.2);
+    consumers_.emplace_back(make_client_context(random_.choose_element(histories_)), plan_, 0.2);
   }
 
   void wait_until_healthy() {

@@ -26,6 +26,10 @@ Result<> RangeFileStore::open_files() {
     known_files_.insert(file);
     if (is_complete) intact_files_.insert(file);
   }
+  const auto newest = std::ranges::max_element(intact_files_, {}, [](const RangeFile& file) {
+    return std::pair(file.revision, file.leader_epoch);
+  });
+  if (newest != intact_files_.end()) last_found_file_ = *newest;
   return {};
 }
 
@@ -196,6 +200,8 @@ void RangeFileStore::import_blocks(const RangeFile& file, std::uint64_t position
     if (result && is_last && known_files_.contains(file)) {
       intact_files_.insert(file);
       std::erase_if(indexes_, [&](const CachedIndex& index) { return index.first == file; });
+      // The import has synced the directory.
+      last_found_file_.reset();
       const bool was_missing = log_.compaction.has_file(file);
       handle_state_change();
       if (was_missing) repair_listener_();

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -57,7 +58,8 @@ class RangeFileStore final : public vsr::RangeStore {
   }
   std::vector<format::RangeFile> list_missing_files() const override { return missing_files_; }
   bool has_file(const format::RangeFile& file) const override {
-    return intact_files_.contains(file);
+    return intact_files_.contains(file) &&
+           (file != last_found_file_ || log_.compaction.has_file(file));
   }
   bool is_obsolete(const format::RangeFile& file) const override;
   void export_blocks(const format::RangeFile& file, std::uint64_t position, std::size_t max_size,
@@ -95,6 +97,9 @@ class RangeFileStore final : public vsr::RangeStore {
   // Includes the damaged and the incomplete ones.
   std::set<format::RangeFile> known_files_;
   std::set<format::RangeFile> intact_files_;
+  // The previous process may have ended before it synced this name. Unless a command has named the
+  // file already, it counts toward a majority only after another import.
+  std::optional<format::RangeFile> last_found_file_;
   std::vector<format::RangeFile> missing_files_;
   std::vector<format::RangeFile> obsolete_files_;
   // Those that were obsolete when the last checkpoint started.

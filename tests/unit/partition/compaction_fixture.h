@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "storage/segment/segment_file.h"
 #include "test_replica.h"
 
 namespace vrlog::partition {
@@ -57,7 +58,7 @@ class CompactionTest : public PartitionTest {
   }
 
   void run_for(Duration duration) {
-    world.run_until(
+    std::ignore = world.run_until(
         [&] {
           primary.commit_proposals();
           return false;
@@ -81,8 +82,8 @@ class CompactionTest : public PartitionTest {
   }
 
   Buffer fetch_batches(Offset offset, std::uint32_t max_size = 1 << 20) {
-    const auto call = primary.wait_for_reply(
-        primary.submit_query(FetchRequest{.offset = offset, .max_size = max_size}));
+    const auto call = primary.wait_for_reply(primary.submit_query(FetchRequest{
+        .offset = offset, .max_size = max_size, .isolation = Isolation::kUncommitted}));
     EXPECT_EQ(call.get_body().status, Status::kOk);
     return call.get_data();
   }

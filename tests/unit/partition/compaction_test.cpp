@@ -207,13 +207,13 @@ TEST_F(CompactionTest, StoresNoRetryOfARemovedBatchAfterARestart) {
 TEST_F(CompactionTest, CompactsInSlicesOfTheKeysOnANearlyFullDisk) {
   for (int index = 0; index < 400; ++index)
     append_texts({fmt::format("{:0200}={}", index % 200, index)});
-  ASSERT_TRUE(primary.write_checkpoint());
-  primary.file_system.set_capacity(primary.file_system.get_used_bytes() + (32 << 10));
+  primary.machine.set_disk_hook([](const environment::DiskOperation& operation) {
+    const bool is_refused = operation.kind == environment::DiskOperationKind::kWrite &&
+                            operation.path.ends_with("/scratch") && operation.position > 16 << 10;
+    return is_refused ? DiskFault::kNoSpace : DiskFault::kNone;
+  });
   set_policy(make_policy());
-  for (int round = 0; round < 100; ++round) {
-    run_for(1s);
-    primary.write_checkpoint();
-  }
+  run_for(60s);
   EXPECT_GT(primary.cache->get_statistics().compaction_failure_count, 0);
   EXPECT_THAT(read_log(), SizeIs(200));
 }

@@ -1,0 +1,120 @@
+"""Compacted topics through stock clients, the mirror and salvage."""
+
+import sys
+import uuid
+
+import pytest
+from confluent_kafka.admin import AdminClient, NewTopic
+
+from harness.clients.kafka_clients import CLIENTS, CODECS, make_values, wait_for_topic
+from harness.commands import SOURCE_DIRECTORY, run_command, wait_until
+from harness.mirroring import TOPIC, Follower, read_commits, read_records, read_values, run_mirror
+from harness.mock_kafka import MockLog
+
+COMPACTED = {"cleanup.policy": "compact", "max.compaction.lag.ms": 1}
+
+
+def list_records(cluster, topic):
+    """Returns the offset and the value of each record, once kcat has reached the end."""
+    lines = run_command("kcat", "-C", "-e", "-q", "-b", cluster.bootstrap, "-t", topic,
+                        "-f", "%o %s\n").stdout.splitlines()
+    return [(int(offset), value) for offset, value in (line.split(" ", 1) for line in lines)]
+
+
+def write_updates(cluster, topic, *rounds):
+    """Appends one batch for each of rounds, and returns the last record of each key."""
+    records = {}
+    offset = 0
+    for keys in rounds:
+        lines = [f"{key}:{key}{offset + index}" for index, key in enumerate(keys)]
+        cluster.produce_lines(topic, lines, "--key-separator", ":")
+        for key in keys:
+            records[key] = (offset, f"{key}{offset}")
+            offset += 1
+    return sorted(records.values())
+
+
+@pytest.mark.parametrize("client", CLIENTS)
+def test_client_reads_a_compacted_log_to_its_end(shared_cluster, client, produce_values,
+                                                 expect_records):
+    topic = f"compacted-{uuid.uuid4().hex[:8]}"
+    shared_cluster.create_topic(topic, config=COMPACTED)
+    wait_for_topic(shared_cluster, topic, 1)
+    # Each round replaces all but the first keys of the one before, and the last is one record.
+    rounds = [(codec, [index for index in range(260) if index % 26 >= 3 * number])
+              for number, codec in enumerate(CODECS[client])] + [("none", [1])]
+    last_records = {}
+    for codec, indexes in rounds:
+        for record in sorted(produce_values(shared_cluster, client, topic, make_values(indexes),
+                                            codec)):
+            last_records[record[2][0]] = record
+    expected = sorted(last_records.values())
+    wait_until(lambda: list_records(shared_cluster, topic) == [record[1:] for record in expected],
+               "compaction")
+    expect_records(shared_cluster, client, topic, expected)
+
+
+def test_accepts_the_topics_of_connect_streams_and_mirror_maker(shared_cluster):
+    admin = AdminClient({"bootstrap.servers": shared_cluster.bootstrap})
+    config = {"cleanup.policy": "delete,compact", "message.timestamp.type": "CreateTime",
+              "message.timestamp.after.max.ms": "3600000", "min.compaction.lag.ms": "86400000"}
+    admin.create_topics([NewTopic("changelog", 1, 2, config=config)])["changelog"].result()
+    topic = shared_cluster.query_admin("topic", "describe", "changelog")
+    assert topic["replica_count"] == 3
+    assert topic["config"] == {**config, "cleanup.policy": "compact,delete"}
+
+
+def test_example_prints_the_last_position_of_each_truck(shared_cluster):
+    result = run_command(sys.executable, SOURCE_DIRECTORY / "examples/last_positions.py",
+                         shared_cluster.bootstrap)
+    assert result.stdout.splitlines() == ["truck-1 km 99", "truck-2 km 99"]
+
+
+def test_mirror_keeps_the_offsets_of_a_compacted_source(kafka, target):
+    kafka.topics[TOPIC] = [log := MockLog(100)]
+    kafka.settings = {"cleanup.policy": "compact"}
+    log.append_values([b"removed"], key=b"k")
+    log.append_values([b"a", b"b", b"c"], offset_step=10, key=b"k")
+    del log.batches[0]
+    kafka.commits = {"in-gap": {0: 105}}
+    run_mirror(kafka, target)
+    assert read_values(target) == [(101, b"a"), (111, b"b"), (121, b"c")]
+    assert read_commits(target, "in-gap") == {0: 105}
+    assert "compact" in target.query_admin("topic", "describe", TOPIC)["config"]["cleanup.policy"]
+
+    log.append_transaction([b"aborted"], is_committed=False)
+    log.append_values([b"d"], key=b"k")
+    run_mirror(kafka, target)
+    assert read_values(target)[-1] == (124, b"d")
+
+
+def test_mirror_follows_a_pattern_while_both_sides_compact(source, target):
+    source.create_topic(TOPIC, 1, 1, COMPACTED)
+    source.create_topic("unmatched", 1, 1)
+    write_updates(source, TOPIC, "abcabcb", "a")
+    wait_until(lambda: len(read_records(source)) == 3, "compaction")
+    with Follower(source, target, "--topic", "fleet-*"):
+        source.create_topic("fleet-new", 1, 1, COMPACTED)
+        expected = write_updates(source, "fleet-new", "xyxy", "x")
+        source.produce_lines(TOPIC, ["c:last"], "--key-separator", ":")
+        wait_until(lambda: len(target.query_admin("topic", "list")["topics"]) == 2, "both topics")
+        wait_for_topic(target, "fleet-new", 1)
+        wait_until(lambda: list_records(target, "fleet-new") == expected, "the new topic")
+        wait_until(lambda: list_records(target, TOPIC) == [(6, "b6"), (7, "a7"), (8, "last")],
+                   "the named topic")
+
+
+def test_salvage_reports_only_lost_records_as_missing(cluster):
+    cluster.create_topic("events", config=COMPACTED)
+    expected = write_updates(cluster, "events", "abcdabab", "ab", "b")
+    wait_until(lambda: list_records(cluster, "events") == expected, "compaction")
+    arguments = ("partition", "salvage", "events", 0, "--bootstrap", cluster.bootstrap, "--force")
+    report = cluster.query_admin(*arguments, "--to", "saved")
+    assert (report["record_count"], report["missing_ranges"]) == (4, [])
+    assert not report["has_mixed_revisions"]
+    assert [value for _, value in list_records(cluster, "saved")] == ["c2", "d3", "a8", "b10"]
+
+    for path in cluster.directory.glob("node-*/data/*/16-0/segments/*.range"):
+        path.unlink()
+    report = cluster.query_admin(*arguments, "--to", "rest")
+    assert report["missing_ranges"] == [{"start_offset": 0, "end_offset": 10}]
