@@ -117,6 +117,21 @@ def test_roll_names_waiting_nodes_and_keeps_throughput_and_colors(admin, browser
     assert browser.evaluate_script(list_colors) == colors
 
 
+def test_roll_and_refill_show_their_remaining_time(admin, browser):
+    admin.upgrade["roll"] = dict(
+        release="1.6.1", is_roll_back=False, state="rolling", node_count=30, finished_node_count=12,
+        remaining_ms=11_880_000, waiting_for="the upgrade of node 13",
+        problems=[{"node_id": node_id, "reason": "it is not installed"} for node_id in (7, 8)])
+    admin.nodes[3].update(stored_bytes=8 << 30,
+                          transfer=dict(remaining_bytes=3 << 30, remaining_ms=45_000))
+    admin.publish_status()
+    browser.open_tab(admin.url)
+    browser.wait_for_text("#roll", "Roll to 1.6.1: rolling, 12 of 30 nodes, about 3 h 18 min left")
+    assert browser.get_text("#roll ul").splitlines()[1:] == [
+        "Waiting for the upgrade of node 13", "nodes 7, 8: it is not installed"]
+    assert "Node 4 lacks 3.0 GiB of 8.0 GiB, about 45 s left" in browser.get_text("#groups")
+
+
 @pytest.mark.parametrize("width, has_control_quorum", [(390, False), (1280, True)])
 def test_outage_comes_first_and_every_group_is_legible(admin, browser, width, has_control_quorum):
     admin.fail_two_racks(has_control_quorum)
