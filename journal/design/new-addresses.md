@@ -1,0 +1,65 @@
+# Nodes that return with a new address
+
+## Problem
+
+A pod keeps its name and gets a new IP address. Its primaries returned 500 ms after it had caught up, and the next pod stopped at once. In a roll of three, default Java clients
+then stalled for up to 39 s, and a consumer of librdkafka 2.0.2 for 25 s.
+
+## What the clients do
+
+From the sources of Kafka 4.4 (`ClusterConnectionStates`, `NetworkClient`) and librdkafka 2.16 (`rdkafka_broker.c`):
+
+- Java resolves a node's name again for each attempt after a disconnection, through the JVM's cache. One attempt while the old pod exits stores the old address for 30 s.
+- librdkafka caches an address for only 1 s. But an attempt at an address that has vanished gets no answer, and lasts until its timeout.
+- Neither connects to a node that it has no request for. Java asks a node without a connection for Metadata only if it has no other.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Wait until the former clients have connected to the new process | Not possible: they try only once they are sent there, which is the stall. A new client's connection says nothing about an old one's cache. |
+| Advertise another spelling of the name, which both clients take for a new host | Not built. It cancels no attempt of Java's, and puts names into Metadata that no operator has configured. |
+| Advertise the pod's IP address | Works without any wait, but no certificate can name it in advance. |
+| Have the stopping node record when a client last connected, and wait 30 s from then | Not built. Each stop makes clients connect to the other nodes, so the last connection is always recent in a roll. |
+| `primary_return_delay = "31s"` and as long a pause | It removes the long stalls, but also delays every restart that keeps its address, and does not pace the roll. |
+| Wait only after a change of the address: until the name resolves to the new one, and then for the caches (chosen) | See below. |
+
+Two of the three conditions are observed: the address has changed, and the name leads to the new one. The third, the expiry of the clients' caches, cannot be observed without
+stalling a client, so it is a delay. The wait is a `NodeProblem`, which needs no format, and which leadership, readiness and the restart permit all read.
+
+`getifaddrs` was the first test for a local address. The systemd unit forbids its netlink socket, so the node binds a socket instead. A pod's `/etc/hosts` has its own full name, so the
+chart advertises the name without the cluster domain, which the node must ask the name servers for.
+
+## Measurements
+
+The longest stall in ms during a roll of three nodes, each down for 2 s. All runs shared a machine of 32 cores at a load average of 60 to 190, so they cannot decide the target of 200 ms.
+
+The case `pod-roll`, with a mostly unoptimized build: two runs with `client_address_ttl=0s`, and one with the default. No send failed, and no group rebalanced.
+
+| Client | Without the wait | With it |
+|---|---|---|
+| Java, idempotent; its consumers | 8,176 and 42,221; 8,186 and 42,222 | 272; 578 |
+| Java, without idempotence | 43,778 and 49,512 | 692 |
+| librdkafka 2.0.2, idempotent; its consumers | 283 and 400; 291 and 408 | 417; 416 |
+| librdkafka 2.0.2, without idempotence | 1,797 and 4,079 | 300 |
+| librdkafka 2.16, idempotent; its consumers | 414 and 425; 554 and 703 | 569; 573 |
+| librdkafka 2.16, without idempotence | 1,067 and 1,630 | 408 |
+| The whole roll | 17 s | 106 s |
+
+An earlier run timed each stop by itself, with an optimized build and `primary_return_delay = "31s"`. In its three stops, librdkafka's producers stalled for 46 to 178 ms, and the idempotent
+Java producer for 27 to 167 ms. Two stalls exceed the target for reasons other than the machine's load:
+
+| Client | Stall at a stop | Cause, from the client's log |
+|---|---|---|
+| Java without idempotence | 247 to 335 ms | It retries twice. The stopping node refuses its batch, and the new leader then refuses it once, because the connection is older than the client's last batch through the other node. That check keeps the order of records. |
+| A consumer of librdkafka 2.16 | 136 to 327 ms, and 418 ms in another run | A Fetch with the previous leader epoch is refused, and the client backs off. |
+
+A `node drain` one second before each SIGTERM improved neither in one run, so SIGTERM does not shed clients as a drain does.
+
+## Readiness
+
+`/health/ready` used to stay at 200 once a node's groups had had a spare member, so that a failed peer would not take the survivors out of a load balancer. An orchestrator
+that asked a survivor could then stop the second member. It now follows the groups, and `/health/serving` is for load balancers.
+
+That alone does not protect a StatefulSet whose pods start in parallel: neither its rolling update nor `kubectl delete` asks the disruption budget. The `preStop` hook therefore waits for a restart permit.
+A startup probe on `/health/ready` with a readiness probe on `/health/serving` was rejected: a pod that restarts beside a dead one would never enter the Service.
