@@ -11,12 +11,14 @@ import subprocess
 import sys
 import tempfile
 import time
+import urllib.request
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 from harness.commands import copy_as_new_build
+from suite.fleet_events import EventRecorder
 from suite.metadata_clients import Credentials, MetadataClient, run_client_burst
 from suite.processes import (BenchmarkError, capture_output, format_flags, measure_seconds,
                              poll_until, read_cpu_seconds, read_peak_resident_mib)
@@ -26,6 +28,8 @@ BUILD_DIRECTORY = Path(__file__).resolve().parents[2] / "build"
 REPLICA_COUNTS = {"three": 3, "five": 5}
 IDLE_SECONDS = 5
 CLIENTS_PER_PROCESS = 1000
+ROLL_EVENTS = ("permit_granted", "node_down", "control_primary_started", "control_quorum_lost",
+               "control_session_started", "roll_paused", "client_migration", "view_change_started")
 
 
 def print_figure(name: str, value: object) -> None:
@@ -47,6 +51,12 @@ class Fleet:
         self.arguments = arguments
         self.directory = directory
         self.node_ids = range(1, arguments.nodes + 1)
+        # The partition count and the replica count of each topic.
+        self.topics = {name: (arguments.partitions // len(REPLICA_COUNTS), replica_count)
+                       for name, replica_count in REPLICA_COUNTS.items()}
+        if arguments.topic_size:
+            self.topics = {f"three-{index}" if index else "three": (arguments.topic_size, 3)
+                           for index in range(arguments.partitions // arguments.topic_size)}
         self.credentials: Credentials | None = None
         self.admin_options: tuple[str, ...] = ()
         self.client_options: list[str] = []
@@ -62,7 +72,7 @@ class Fleet:
         files = SecurityFiles(self.directory)
         self.admin_options = files.get_admin_options()
         self.client_options = format_flags(files.get_client_flags())
-        files.create_user(self.query_admin, [*REPLICA_COUNTS, "probe"])
+        files.create_user(self.query_admin, [*self.topics, "probe"])
         self.credentials = Credentials(files.ca_file, USER, files.password_file.read_bytes())
 
     def get_pid(self, node_id: int) -> int:
@@ -77,32 +87,33 @@ class Fleet:
 
     def wait_for_status(self, **expected: object) -> None:
         poll_until(lambda: expected.items() <= self.query_admin("cluster", "status").items(),
-                   f"cluster status {expected}", 40)
+                   f"cluster status {expected}")
 
     def wait_until_healthy(self) -> None:
         self.wait_for_status(is_healthy=True)
 
     def create_topics(self) -> None:
-        for name, replica_count in REPLICA_COUNTS.items():
+        for name, (partition_count, replica_count) in self.topics.items():
             self.query_admin("topic", "create", name, "--replicas", replica_count,
-                             "--partitions", self.arguments.partitions // len(REPLICA_COUNTS))
+                             "--partitions", partition_count)
         self.wait_until_healthy()
 
     def list_partitions(self) -> list[Any]:
-        return [partition for name in REPLICA_COUNTS
+        return [partition for name in self.topics
                 for partition in self.query_admin("topic", "describe", name)["partitions"]]
 
     def run_under_load(self, name: str, action: Callable[[], None], excluded_node: int = 0) -> None:
         """Fails if the history has a violation. Omits the latency of excluded_node's partitions."""
         partitions = ",".join(
-            str(partition["partition"]) for partition in self.list_partitions()
-            if partition["topic"] == "three" and excluded_node not in partition["replicas"])
+            str(partition["partition"])
+            for partition in self.query_admin("topic", "describe", "three")["partitions"]
+            if excluded_node not in partition["replicas"])
         log_path = self.directory / "load.log"
         command = [self.arguments.vrlog_bench, "run", "--bootstrap", self.format_address(0),
                    *self.client_options, "--json", "--metadata-max-age=5m", "--warmup=2s",
                    "--topic=three", f"--rate={self.arguments.rate}", "--duration=0s",
                    f"--report-partitions={partitions}",
-                   f"--producers={self.arguments.partitions // 2}", "--partitions-per-producer=1"]
+                   f"--producers={self.topics['three'][0]}", "--partitions-per-producer=1"]
         with log_path.open("w") as log, subprocess.Popen(command, stdout=subprocess.PIPE,
                                                          stderr=log) as load:
             try:
@@ -182,7 +193,8 @@ def measure_client_burst(fleet: Fleet) -> None:
 
 def measure_roll(fleet: Fleet, has_burst: bool) -> None:
     def roll_racks() -> None:
-        for first_index in range(min(fleet.arguments.racks, len(fleet.node_ids))):
+        for first_index in range(min(fleet.arguments.rolled_racks or fleet.arguments.racks,
+                                     len(fleet.node_ids))):
             fleet.run_dev("roll", "--binary", binary,
                           *fleet.node_ids[first_index::fleet.arguments.racks])
 
@@ -192,11 +204,29 @@ def measure_roll(fleet: Fleet, has_burst: bool) -> None:
             if has_burst:
                 time.sleep(IDLE_SECONDS)
                 measure_client_burst(fleet)
-            print_figure("Roll of all nodes, one rack at a time, s", roll.result())
+            print_figure("Roll, one rack at a time, s", roll.result())
 
     binary = copy_as_new_build(fleet.arguments.vrlog, fleet.directory / f"vrlog-{time.time_ns()}")
-    fleet.run_under_load("a roll and a burst of clients" if has_burst else "a roll", roll_fleet)
+    recorder = EventRecorder(fleet.directory)
+    try:
+        with recorder:
+            fleet.run_under_load("a roll and a burst of clients" if has_burst else "a roll",
+                                 roll_fleet)
+    finally:
+        print_figure("Busy cores in each 5 s", " ".join(map(str, recorder.busy_core_counts)))
+        print_figure("Events", ", ".join(f"{name} {recorder.event_counts[name]}"
+                                         for name in ROLL_EVENTS))
+    if recorder.event_counts["control_quorum_lost"] > 0:
+        raise BenchmarkError("the control group lost its quorum during the roll")
     fleet.wait_until_healthy()
+
+
+def scrape_control_primary(fleet: Fleet) -> None:
+    host, port = fleet.get_address(fleet.query_admin("cluster", "status")["control_primary"], 2)
+    for _ in range(IDLE_SECONDS):
+        with urllib.request.urlopen(f"http://{host}:{port}/metrics") as response:
+            response.read()
+        time.sleep(1)
 
 
 async def measure_leader_change(fleet: Fleet) -> None:
@@ -291,6 +321,8 @@ STEPS: dict[str, Callable[[Fleet], None]] = {
     "idle": measure_idle_nodes,
     "placement": measure_placement,
     "steady": lambda fleet: fleet.run_under_load("no event", lambda: time.sleep(IDLE_SECONDS)),
+    "scrape": lambda fleet: fleet.run_under_load("scrapes of the control primary",
+                                                 lambda: scrape_control_primary(fleet)),
     "failover": run_control_failover,
     "burst": lambda fleet: fleet.run_under_load("the burst of clients",
                                                 lambda: measure_client_burst(fleet)),
@@ -308,7 +340,7 @@ def measure_fleet(fleet: Fleet) -> None:
     print(f"| {arguments.nodes} nodes, {arguments.partitions} partitions | |\n|---|---|")
     print_figure("`dev up`, s", measure_seconds(lambda: fleet.run_dev(
         "up", "--nodes", arguments.nodes, "--racks", arguments.racks,
-        "--base-port", arguments.base_port, "--set=profile=small",
+        "--base-port", arguments.base_port, f"--set=profile={arguments.profile}",
         *["--secure"] * arguments.secure)))
     if arguments.secure:
         fleet.create_user()
@@ -327,9 +359,16 @@ def main() -> None:
     for name in ("vrlog", "vrlog-bench"):
         parser.add_argument(f"--{name}", type=Path, default=BUILD_DIRECTORY / "release" / name)
     parser.add_argument("--data-directory", type=Path, default=BUILD_DIRECTORY)
+    parser.add_argument("--topic-size", type=int,
+                        help="partitions of each topic, with 3 replicas; default: two topics")
+    parser.add_argument("--profile", default="small", help="default: small")
+    parser.add_argument("--rolled-racks", type=int, help="default: all racks")
     parser.add_argument("--secure", action="store_true", help="use TLS and SCRAM")
-    parser.add_argument("--steps", nargs="+", choices=STEPS, default=list(STEPS))
+    parser.add_argument("--steps", nargs="+", choices=STEPS,
+                        default=[name for name in STEPS if name != "scrape"])
     arguments = parser.parse_args()
+    if arguments.secure and "scrape" in arguments.steps:
+        parser.error("the step scrape does not support --secure")
     multiprocessing.set_forkserver_preload(["suite.fleet"])
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with tempfile.TemporaryDirectory(prefix="fleet-", dir=arguments.data_directory) as directory:

@@ -29,7 +29,8 @@ std::optional<partition::FetchReply> parse_offsets(const vsr::Reply& reply) {
 
 void SharedTails::submit_wait(GroupId group, const partition::FetchRequest& request,
                               LeaderEpoch leader_epoch, vsr::ReplyCallback on_reply) {
-  Tail& tail = tails_[group];
+  const TailKey key{group, request.isolation};
+  Tail& tail = tails_[key];
   const bool is_current = leader_epoch <= tail.leader_epoch;
   if (is_current && request.offset < tail.end_offset) {
     if (Buffer batches = read_chunks(tail, request.offset, tail.end_offset); !batches.empty()) {
@@ -45,7 +46,7 @@ void SharedTails::submit_wait(GroupId group, const partition::FetchRequest& requ
       tail.end_offset = request.offset;
       tail.leader_epoch = leader_epoch;
     }
-    start_wait(group, tail, request);
+    start_wait(key, tail, request);
   } else if (!is_at_end || *tail.wait_deadline <= loop_.get_monotonic_time()) {
     // The shared wait may be at a former primary.
     return router_.submit_request(group, partition::make_request(request), std::move(on_reply));
@@ -56,12 +57,12 @@ void SharedTails::submit_wait(GroupId group, const partition::FetchRequest& requ
 void SharedTails::submit_query(GroupId group, const partition::FetchRequest& request,
                                vsr::ReplyCallback on_reply) {
   expire_chunks();
-  const auto found = tails_.find(group);
+  const auto found = tails_.find({group, request.isolation});
   if (found == tails_.end() || !found->second.covers_offset(request.offset))
     return router_.submit_request(group, partition::make_request(request), std::move(on_reply));
   Tail& tail = found->second;
   tail.next_queries.push_back({request, std::move(on_reply)});
-  if (!tail.has_query) start_query(group, tail);
+  if (!tail.has_query) start_query(found->first, tail);
 }
 
 // Returns the batches from start_offset, or nothing if they exceed kMaxSharedSize.
@@ -88,42 +89,47 @@ Buffer SharedTails::read_chunks(const Tail& tail, Offset start_offset, Offset ma
   return output.finish();
 }
 
-void SharedTails::start_wait(GroupId group, Tail& tail, const partition::FetchRequest& request) {
+void SharedTails::start_wait(TailKey key, Tail& tail, const partition::FetchRequest& request) {
   partition::FetchRequest shared = request;
   shared.max_size = std::max(request.max_size, kMaxSharedSize);
   // Later requests of the consumer that started the wait must not end it.
   shared.wait_token = 0;
   tail.wait_deadline = loop_.get_monotonic_time() + (request.max_wait_ms * 1ms);
-  router_.submit_request(group, partition::make_request(shared),
-                         lifetime_.guard_callback([this, group](const vsr::Reply& reply) {
-                           handle_wait_reply(group, reply);
+  router_.submit_request(key.first, partition::make_request(shared),
+                         lifetime_.guard_callback([this, key](const vsr::Reply& reply) {
+                           handle_wait_reply(key, reply);
                          }));
 }
 
 // The records arrive while the primary confirms the offsets of a query.
-void SharedTails::read_ahead(GroupId group, Tail& tail) {
+void SharedTails::read_ahead(TailKey key, Tail& tail) {
   if (tail.wait_deadline || tail.chunks.empty()) return;
-  start_wait(group, tail,
-             {.offset = tail.end_offset, .max_size = 0, .max_wait_ms = kReadAheadWaitMs});
+  start_wait(key, tail,
+             {.offset = tail.end_offset,
+              .max_size = 0,
+              .max_wait_ms = kReadAheadWaitMs,
+              .isolation = key.second});
 }
 
-void SharedTails::handle_wait_reply(GroupId group, const vsr::Reply& reply) {
+void SharedTails::handle_wait_reply(TailKey key, const vsr::Reply& reply) {
   expire_chunks();
-  Tail& tail = tails_.at(group);
+  Tail& tail = tails_.at(key);
   tail.wait_deadline.reset();
   auto waiters = std::exchange(tail.waiters, {});
-  if (!add_chunk(group, tail, reply)) tail.chunks.clear();
-  if (tail.has_query) read_ahead(group, tail);
-  remove_tail_if_unused(group, tail);
+  if (!add_chunk(key, tail, reply)) tail.chunks.clear();
+  if (tail.has_query) read_ahead(key, tail);
+  remove_tail_if_unused(key, tail);
   if (waiters.size() > 1) hit_probe<"kafka.wait_shared">();
   for (auto& [wait_token, on_reply] : waiters) on_reply(reply);
 }
 
-bool SharedTails::add_chunk(GroupId group, Tail& tail, const vsr::Reply& reply) {
+bool SharedTails::add_chunk(TailKey key, Tail& tail, const vsr::Reply& reply) {
   const std::size_t size = reply.data.size();
   if (size == 0 || size > kMaxSharedSize) return false;
   const std::optional<partition::FetchReply> offsets = parse_offsets(reply);
-  if (!offsets) return false;
+  // A chunk is served with the body of a later reply, which would lack its aborted ranges.
+  if (!offsets || (offsets->transactions && !offsets->transactions->aborted_ranges.empty()))
+    return false;
   // After a restore, another epoch can have other records at the same offsets.
   if (std::exchange(tail.leader_epoch, offsets->leader_epoch) != offsets->leader_epoch)
     tail.chunks.clear();
@@ -135,12 +141,12 @@ bool SharedTails::add_chunk(GroupId group, Tail& tail, const vsr::Reply& reply) 
       Chunk{++last_chunk_id_, start_offset, tail.end_offset, Buffer::copy_from(reply.data)});
   tail.reply_body = reply.body;
   expiries_.push_element(
-      ChunkExpiry{group, last_chunk_id_, size, loop_.get_monotonic_time() + kChunkLifetime});
+      ChunkExpiry{key, last_chunk_id_, size, loop_.get_monotonic_time() + kChunkLifetime});
   cached_size_ += size;
   return true;
 }
 
-void SharedTails::start_query(GroupId group, Tail& tail) {
+void SharedTails::start_query(TailKey key, Tail& tail) {
   std::vector<Query> queries = std::exchange(tail.next_queries, {});
   // The primary confirms its offsets if the lowest of the queries has records to read.
   partition::FetchRequest shared = std::ranges::min_element(queries, {}, [](const Query& query) {
@@ -148,20 +154,20 @@ void SharedTails::start_query(GroupId group, Tail& tail) {
                                    })->request;
   shared.wait_token = 0;
   tail.has_query = true;
-  read_ahead(group, tail);
-  router_.submit_request(group, partition::make_request(shared),
-                         lifetime_.guard_callback([this, group, queries = std::move(queries)](
+  read_ahead(key, tail);
+  router_.submit_request(key.first, partition::make_request(shared),
+                         lifetime_.guard_callback([this, key, queries = std::move(queries)](
                                                       const vsr::Reply& reply) mutable {
-                           handle_query_reply(group, std::move(queries), reply);
+                           handle_query_reply(key, std::move(queries), reply);
                          }));
 }
 
-void SharedTails::handle_query_reply(GroupId group, std::vector<Query> queries,
+void SharedTails::handle_query_reply(TailKey key, std::vector<Query> queries,
                                      const vsr::Reply& reply) {
   expire_chunks();
   const std::optional<partition::FetchReply> offsets = parse_offsets(reply);
   // has_query keeps it in tails_.
-  Tail& tail = tails_.at(group);
+  Tail& tail = tails_.at(key);
   for (Query& query : queries) {
     const Offset offset = query.request.offset;
     if (offsets && offset >= offsets->start_offset && offset <= offsets->end_offset) {
@@ -173,12 +179,12 @@ void SharedTails::handle_query_reply(GroupId group, std::vector<Query> queries,
       query.on_reply(reply);
     } else {
       // Whether an offset is out of range is the primary's decision for that offset.
-      router_.submit_request(group, partition::make_request(query.request),
+      router_.submit_request(key.first, partition::make_request(query.request),
                              std::move(query.on_reply));
     }
   }
   tail.has_query = false;
-  tail.next_queries.empty() ? remove_tail_if_unused(group, tail) : start_query(group, tail);
+  tail.next_queries.empty() ? remove_tail_if_unused(key, tail) : start_query(key, tail);
 }
 
 void SharedTails::expire_chunks() {
@@ -186,18 +192,18 @@ void SharedTails::expire_chunks() {
   while (!expiries_.empty() && (cached_size_ > kMaxCachedSize || expiries_.front().time <= now)) {
     const ChunkExpiry expiry = expiries_.pop_element();
     cached_size_ -= expiry.size;
-    const auto found = tails_.find(expiry.group);
+    const auto found = tails_.find(expiry.key);
     if (found == tails_.end()) continue;
     RingQueue<Chunk>& chunks = found->second.chunks;
     if (chunks.empty() || chunks.front().id != expiry.chunk_id) continue;
     chunks.pop_front();
     chunks.shrink_if_empty();
-    remove_tail_if_unused(expiry.group, found->second);
+    remove_tail_if_unused(expiry.key, found->second);
   }
 }
 
-void SharedTails::remove_tail_if_unused(GroupId group, const Tail& tail) {
-  if (!tail.wait_deadline && !tail.has_query && tail.chunks.empty()) tails_.erase(group);
+void SharedTails::remove_tail_if_unused(TailKey key, const Tail& tail) {
+  if (!tail.wait_deadline && !tail.has_query && tail.chunks.empty()) tails_.erase(key);
 }
 
 }  // namespace vrlog::kafka
