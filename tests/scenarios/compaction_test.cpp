@@ -20,6 +20,7 @@ class Compaction : public testing::Test {
                                                  {"delete.retention.ms", 1000},
                                                  {"max.compaction.lag.ms", 1}}};
     options.node_options.idle_audit_rate = 0;
+    options.node_options.control.record_deletion_delay = 20s;
     options.node_options.entry_cache_size = 1024;
     options.node_options.transfer_chunk_size = 512;
     options.node_options.segments.range_file_size = 4096;
@@ -183,10 +184,10 @@ TEST_F(Compaction, StartsOnlyAfterTheUndoDelay) {
   append_texts(1, {"a=1", "a=2"}, "plain");
   for (const char* policy : {"compact", "delete", " delete, compact"}) {
     alter_topic("plain", {{"cleanup.policy", policy}});
-    cluster.run_for(4min);
+    cluster.run_for(15s);
     EXPECT_THAT(read_log(1, "plain"), SizeIs(2));
   }
-  cluster.run_for(2min);
+  cluster.run_for(10s);
   EXPECT_THAT(read_log(1, "plain"), ElementsAre("a=2"));
 }
 
@@ -197,9 +198,9 @@ TEST_F(Compaction, AppliesRetentionOnlyWithTheDeletePolicyAndAfterTheDelay) {
             protocol::kPolicyViolation);
   cluster.run_for(10s);
   alter_topic("events", {{"cleanup.policy", "delete"}});
-  cluster.run_for(4min);
+  cluster.run_for(15s);
   EXPECT_THAT(cluster.read_values(1), SizeIs(1));
-  cluster.run_for(2min);
+  cluster.run_for(10s);
   EXPECT_THAT(cluster.read_values(1), IsEmpty());
 }
 
