@@ -95,6 +95,12 @@ FRESHNESS_CONFIGURATIONS = {
         ("wrong_attestation", ATTESTATION, [0, 2]),
     ]
     for replica in replicas
+} | {
+    f"freshness_pairing_third{third}_replica{replica}": f"{THREE} THIRD={third} FAULTY={replica}"
+    for third in range(3) for replica in range(3)
+} | {
+    f"freshness_pairing_learner_replica{replica}": f"{LEARNER} THIRD=2 FAULTY={replica}"
+    for replica in range(2)
 }
 
 LARGE_FRESHNESS_CONFIGURATIONS = {
@@ -123,6 +129,11 @@ FRESHNESS_BUGS = {
     "BUG_VIEW_REPLACES_COMMITTED_ENTRIES": ATTESTATION + " FAULTY=2",
     "BUG_CATCH_UP_SKIPS_ANCESTRY": ATTESTATION + " FAULTY=2",
     "BUG_SHORTER_START_VIEW_PROVES_FORK": THREE + " FORKS FAULTY=2",
+    "BUG_PAIRED_REPLICA_JOINS_VIEW_OF_THIRD": THREE + " THIRD=1 FAULTY=2",
+    "BUG_PAIRED_PRIMARY_COUNTS_THIRD": THREE + " THIRD=2 FAULTY=0",
+    "BUG_PAIRED_REPLICA_LACKS_COMMITS": THREE + " THIRD=2 FAULTY=0",
+    "BUG_PROMISE_ENDS_WITHOUT_RELEASE": THREE + " THIRD=2 FAULTY=0",
+    "BUG_OLD_DISK_IGNORES_FORGOTTEN_PROMISE": THREE + " THIRD=1 FAULTY=2",
 }
 
 

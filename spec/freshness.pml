@@ -82,6 +82,7 @@ hidden byte vote_count;
 #define is_idle (!is_old || !is_installing)
 #define ends_epoch(log) (!get_epoch(own_view) && ((log) & reconfigure_entries))
 
+#include "freshness_pairing.pml"
 #include "freshness_views.pml"
 #include "freshness_restores.pml"
 #ifdef FORKS
@@ -112,6 +113,10 @@ active [REPLICA_COUNT] proctype replica() {
 #ifdef FORKS
   for_any_view(adopt_committed_log)
   for_any_replica(confirm_shorter_view)
+#endif
+#ifdef THIRD
+  :: advance_pairing()
+  for_any_view(restore_phase)
 #endif
 #ifdef WRONG_ATTESTATION
   :: attest_disk()

@@ -20,6 +20,7 @@ inline prove_freshness() {
   if
   :: !is_unproven && (reported_peers | 1 << _pid) == ALL_REPLICAS ->
     old_replica = NOBODY;
+    forget_cover();
     reported_peers = 0
   :: else
   fi
@@ -50,6 +51,7 @@ inline boot_replica() {
   is_installing = 0;
   installed_log = 0;
   reported_peers = 0;
+  forget_cover();
   view_floor = (is_unproven -> own_view : 0)
 }
 
@@ -81,7 +83,9 @@ inline restore_disk(v, log) {
 /* The peer sees the new boot_id, rejects the earlier boots' votes, and reports its view. */
 inline exchange_nonces(peer) {
   d_step {
-    peer < REPLICA_COUNT && is_old && is_idle && peer != _pid && !has_bit(reported_peers, peer);
+    peer < REPLICA_COUNT && is_old && is_idle && peer != _pid && !has_bit(reported_peers, peer) &&
+      !excludes(_pid, peer) && !excludes(peer % REPLICA_COUNT, _pid) &&
+      !awaits_release_by(peer % REPLICA_COUNT);
     reported_peers = reported_peers | 1 << peer;
     clear_votes_at(peer);
     later = view[peer % REPLICA_COUNT];

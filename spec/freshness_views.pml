@@ -36,7 +36,8 @@ inline check_history() {
 inline add_holder(holders, log) {
   holders = holders | (1 << _pid & get_members(own_view));
   if
-  :: count_bits(holders) >= MAJORITY || is_prefix(log, committed_in[own_view]) ->
+  :: count_bits(holders & counted_holders) >= MAJORITY ||
+     is_prefix(log, committed_in[own_view]) ->
     committed_in[own_view] = committed_in[own_view] | log;
     holders = 0
   :: else
@@ -81,7 +82,7 @@ inline receive_prepare() {
 #ifdef BUG_UNPROVEN_VOTE_COUNTS_IN_MAJORITY
 #define counts_in_majority 1
 #else
-#define counts_in_majority is_fresh
+#define counts_in_majority (is_fresh || is_covered)
 #endif
 /* Until it has seen the new boot, a replica may believe anything that the earlier boots said. */
 #define appears_in_view(r) \
@@ -103,6 +104,7 @@ inline send_vote() {
   }
   if
   :: log_view[_pid] < own_view && is_member(_pid, own_view) && can_use_votes(own_view) &&
+     !excludes(_pid, get_primary(own_view)) &&
      (!is_old || is_view_primary || has_bit(reported_peers, get_primary(own_view))) ->
     vote_scope[get_slot(own_view, _pid)] =
       (counts_in_majority && (vote_count >= OBSERVER_COUNT || !may_be_restored(_pid)) ->
@@ -158,6 +160,7 @@ inline write_installed_log(log) {
     }
   :: else
   fi;
+  record_promise();
   acknowledge_log()
 }
 
@@ -179,7 +182,8 @@ inline install_log(log) {
 #define REPORT_COUNT MAJORITY
 #endif
 #define is_view_confirmed \
-  (count_bits(reported_peers & get_members(own_view)) >= REPORT_COUNT && own_view >= view_floor)
+  ((count_bits(reported_peers & get_members(own_view)) >= REPORT_COUNT || is_covered) && \
+   own_view >= view_floor)
 #if defined(BUG_UNPROVEN_REPLICA_LEADS_REPORTED_VIEW)
 #define may_lead_view 1
 #elif defined(WRONG_ATTESTATION)
@@ -195,7 +199,7 @@ inline install_log(log) {
 #endif
 /* A vote must echo the nonce of the primary's boot. */
 #define has_vote(r) \
-  (vote_scope[get_slot(own_view, r)] != NO_VOTE && \
+  (vote_scope[get_slot(own_view, r)] != NO_VOTE && !excludes(_pid, r) && \
    (!is_old || (r) == _pid || has_bit(reported_peers, r)))
 
 /* Any log that select_logs could return may be chosen, as if all higher ones had holes. */
@@ -231,7 +235,7 @@ inline select_log(voter) {
 inline receive_start_view(log) {
   d_step {
     is_idle && !is_normal[_pid] && !is_view_primary && has_bit(started_views, own_view) &&
-      !is_last_view && keeps_commit(log) &&
+      !is_last_view && keeps_commit(log) && !excludes(_pid, get_primary(own_view)) &&
       (log == last_log[own_view] || (log_view[_pid] < own_view && (is_fresh || !had_last_log))) &&
       (is_fresh || !is_member(_pid, own_view) || is_view_confirmed);
     install_log(log)
@@ -244,6 +248,7 @@ inline enter_epoch(v) {
     v < EPOCH_VIEW && is_idle && ends_epoch(committed_in[v % VIEW_COUNT]);
     replace_log(committed_in[v % VIEW_COUNT]);
     set_view(EPOCH_VIEW);
+    end_pairing();
     log_view[_pid] = own_view;
     is_normal[_pid] = is_fresh;
     assert(!has_bit(started_views, own_view) || first_log[own_view] == entries[_pid]);

@@ -6,6 +6,7 @@
 #include "format/entry.h"
 #include "format/features.h"
 #include "format/membership.h"
+#include "format/pairing.h"
 
 namespace vrlog::format {
 
@@ -105,6 +106,7 @@ struct DurableState {
   Op asserted_view_op;
   // The host sets it, so that the history can be compared after a loss of the checkpoint.
   CheckpointViewStart view_start;
+  Pairing pairing;
 
   bool operator==(const DurableState&) const = default;
 
@@ -124,6 +126,7 @@ struct DurableState {
     field("replicated_op", self.replicated_op, Feature::kReplicatedOp);
     field("asserted_view_op", self.asserted_view_op, Feature::kForkEvidence);
     field("view_start", self.view_start, Feature::kForkEvidence);
+    field("pairing", self.pairing, Feature::kPairings);
   }
 };
 

@@ -125,9 +125,16 @@ struct Heartbeat {
   // The highest op at which a view has started with such a vote. That view may have dropped
   // acknowledged entries, which a replica with a lower commit point can still hold.
   Op asserted_view_op;
+  // From the sender's durable record.
+  format::Pairing pairing;
+  // The sender is fresh and in PairingPhase::kPaired.
+  bool covers_partner = false;
 
   // Precedes the encoding at version.
   void clear_newer_fields(FormatVersion version) {
+    if (has_feature(version, Feature::kPairings)) return;
+    pairing = {};
+    covers_partner = false;
     if (has_feature(version, Feature::kForkEvidence)) return;
     is_vote_asserted = false;
     asserted_view_op = {};
@@ -160,6 +167,8 @@ struct Heartbeat {
     field("target_format", self.target_format);
     field("is_vote_asserted", self.is_vote_asserted, Feature::kForkEvidence);
     field("asserted_view_op", self.asserted_view_op, Feature::kForkEvidence);
+    field("pairing", self.pairing, Feature::kPairings);
+    field("covers_partner", self.covers_partner, Feature::kPairings);
   }
 };
 

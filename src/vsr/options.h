@@ -30,6 +30,8 @@ struct ReplicaOptions {
   // How long after a boot a view change needs every member.
   Duration boot_wait = 2s;
   ColdStartQuorum cold_start_quorum = ColdStartQuorum::kStrict;
+  // How long a member of three is absent before the other two pair.
+  Duration pairing_delay = 55s;
   // The number of offsets that one write of the durable record reserves.
   std::int64_t offset_block_size = 1 << 20;
   // can_propose is false while the unapplied or unwritten entries reach this many bytes.

@@ -62,6 +62,16 @@ PeerTable::Update PeerTable::record_heartbeat(NodeId sender, const Heartbeat& he
   return {.peer = &peer, .needs_reply = needs_reply, .has_rebooted = has_rebooted};
 }
 
+void PeerTable::forget_peer(Peer& peer) {
+  const std::uint64_t nonce = allocate_nonce();
+  peer = {.node = peer.node,
+          .member_incarnation = peer.member_incarnation,
+          .nonce = nonce,
+          .first_nonce = nonce,
+          .receive_time = peer.receive_time,
+          .has_failed = true};
+}
+
 void PeerTable::renew_nonces() {
   ++renewal_count_;
   for (Peer& peer : peers_) peer.first_nonce = peer.nonce = allocate_nonce();

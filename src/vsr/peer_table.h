@@ -107,6 +107,9 @@ class PeerTable {
   // Stores heartbeat. The result has no peer if a later heartbeat has already arrived.
   Update record_heartbeat(NodeId sender, const Heartbeat& heartbeat, MonotonicTime now);
 
+  // Discards all that peer has sent, and treats it as failed.
+  void forget_peer(Peer& peer);
+
   // Afterwards only heartbeats that were sent later echo the nonce.
   void renew_nonces();
   // Gives each peer a new nonce to echo. Its earlier echoes stay valid.

@@ -45,6 +45,7 @@ Replica::Replica(const ReplicaOptions& options, Effects& effects, BootState boot
       is_sealed_(boot.durable.is_sealed),
       asserted_view_op_(boot.durable.asserted_view_op),
       is_attested_(boot.is_attested),
+      pairing_(boot.durable.pairing),
       writes_(std::move(boot.durable)),
       peers_(identity_.node, boot_id_),
       fetcher_(peers_, options.failure_timeout) {
@@ -175,6 +176,7 @@ void Replica::advance_protocol() {
   needs_advance_ = true;
   while (std::exchange(needs_advance_, false) && !get_fork()) {
     prove_freshness();
+    advance_pairing();
     advance_restore();
     if (is_primary()) step_down_unless_eligible();
     count_view_change_requests();
@@ -222,6 +224,7 @@ format::DurableState Replica::make_durable_state() const {
       .replicated_op = get_replicated_op()};
   if (has_feature(format_version_, Feature::kForkEvidence))
     state.asserted_view_op = asserted_view_op_;
+  state.pairing = pairing_;
   if (recorded_head_) {
     state.log_head = recorded_head_->head;
     state.commit = std::max(recorded_commit_, checkpoint_.entry.op);

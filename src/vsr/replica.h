@@ -84,7 +84,8 @@ class Replica {
   // members[0] otherwise. Fails unless can_propose() and a majority of members is caught up.
   Result<format::EntryId> propose_reconfiguration(std::vector<format::Member> members,
                                                   MonotonicTime now);
-  // Raises or lowers the format version. Fails unless can_propose() and version is readable.
+  // Raises or lowers the format version. Fails unless can_propose() and version is readable, and
+  // while a pairing exists that version cannot store.
   Result<format::EntryId> propose_format(FormatVersion version, MonotonicTime now);
   // Starts a view change to the next view that target leads. Returns false, and does nothing,
   // unless this replica leads and target is a caught-up member that is willing to lead.
@@ -194,8 +195,11 @@ class Replica {
   bool needs_freshness_proof() const {
     return !is_fresh() && options_.cold_start_quorum == ColdStartQuorum::kStrict;
   }
-  // Supplies the proof of BootState::is_fresh after the boot. A restored replica ignores it.
+  // Supplies the proof of BootState::is_fresh after the boot. A restored replica ignores it. It
+  // also ends a promise to a partner that cannot release it.
   void confirm_freshness(MonotonicTime now);
+  // Returns the time after now from which handle_tick starts a pairing, or Duration::max().
+  Duration get_pairing_delay(MonotonicTime now) const;
   // Whether is_fresh() rests on confirm_freshness alone. See BootState::is_attested.
   bool is_attested() const { return is_attested_; }
   // Set once the replica has stopped because of a fork. It then votes, acknowledges, serves and
@@ -280,6 +284,8 @@ class Replica {
     FormatVersion format_version;
     std::optional<StateDigest> digest;
     std::uint64_t nonce_renewal_count = 0;
+    format::Pairing pairing;
+    bool covers_partner = false;
 
     bool operator==(const Announcement&) const = default;
   };
@@ -295,7 +301,10 @@ class Replica {
     effects_.send_frame(node, format::encode_frame(message, get_message_version()));
   }
   FormatVersion get_message_version() const {
-    return std::min(format_version_, format_policy_.floor);
+    // A partner must not miss that this replica relies on its promise.
+    return get_durable_state().pairing.is_active()
+               ? get_durable_state().format_version
+               : std::min(format_version_, format_policy_.floor);
   }
   Duration get_replica_timeout() const { return kReplicaTimeoutFactor * options_.failure_timeout; }
   bool is_member() const { return membership_.contains(identity_); }
@@ -413,6 +422,23 @@ class Replica {
   VoteScope get_vote_scope() const;
   std::vector<NodeId> list_awaited_next_members(const format::Entry* head) const;
 
+  // replica_pairing.cpp
+  bool is_excluded_by_pairing(NodeId sender, const Heartbeat& heartbeat) const;
+  bool shares_pairing(const Peer& peer) const;
+  bool awaits_release_by(const Peer& peer) const;
+  bool is_covered_by_partner() const;
+  bool awaits_partner() const;
+  bool has_unreleased_pairing() const;
+  bool allows_pairing() const;
+  bool works_in_view_with(const Peer& peer) const;
+  const Peer* find_pairing_candidate() const;
+  void set_pairing(format::Pairing pairing);
+  void release_partner();
+  void end_pairing();
+  void start_pairing();
+  void continue_pairing();
+  void advance_pairing();
+
   // replica_forks.cpp
   bool contradicts_commit(format::EntryId id) const;
   bool may_extend_commit(format::EntryId head) const;
@@ -501,6 +527,9 @@ class Replica {
   Op asserted_view_op_;
   // From confirm_freshness until the replica is a member with the durable log of a view.
   bool is_attested_;
+  format::Pairing pairing_;
+  // The host's time since which exactly one other member has not been heard.
+  std::optional<MonotonicTime> absence_start_time_;
 
   WriteTracker writes_;
   PeerTable peers_;

@@ -31,10 +31,11 @@ bool Replica::has_all_reports() const {
 }
 
 // If true, no later view had started when this replica booted: the members that have reported
-// intersect every majority, even one that included this replica.
+// intersect every majority that can have formed, even one that included this replica.
 bool Replica::is_view_confirmed() const {
   return view_ >= recovery_.get_view_floor() &&
-         (count_reported_members() >= membership_.get_majority_size() || has_all_reports());
+         (count_reported_members() >= membership_.get_majority_size() || has_all_reports() ||
+          is_covered_by_partner());
 }
 
 // If true, every member rejects the votes of this replica's earlier boots, and none had reached
@@ -77,15 +78,17 @@ VoteScope Replica::get_vote_scope() const {
     const bool has_waited = now_.time_since_epoch() >= options_.boot_wait;
     return is_fresh() || has_waited ? VoteScope::kMajority : VoteScope::kAllMembers;
   }
+  if (is_covered_by_partner()) return VoteScope::kMajority;
   const bool sends_vote = log_view_ < view_ && !is_view_primary();
   return is_fresh() && (!sends_vote || is_vote_observed()) ? VoteScope::kMajority
                                                            : VoteScope::kStrictQuorum;
 }
 
 void Replica::confirm_freshness(MonotonicTime now) {
-  if (!recovery_.is_unproven()) return;
+  if (!recovery_.is_unproven() && !awaits_partner()) return;
   advance_clock(now);
-  is_attested_ = true;
+  if (awaits_partner()) end_pairing();
+  is_attested_ |= recovery_.is_unproven();
   recovery_.mark_fresh();
   advance_protocol();
 }

@@ -11,6 +11,7 @@ void Replica::collect_heartbeats(MonotonicTime now,
 }
 
 void Replica::receive_message(NodeId sender, const Heartbeat& heartbeat) {
+  if (is_excluded_by_pairing(sender, heartbeat)) return release_partner();
   const auto [peer, needs_reply, has_rebooted] = peers_.record_heartbeat(sender, heartbeat, now_);
   if (peer == nullptr || get_fork()) return;
   needs_advance_ = true;
@@ -18,7 +19,13 @@ void Replica::receive_message(NodeId sender, const Heartbeat& heartbeat) {
   // After a wrong attestation, another boot can lead the same view with another log.
   if (has_rebooted && peer == find_primary_peer()) leave_normal_status("the primary has restarted");
   if (contradicts_commit(heartbeat.commit)) exclude_forked_peer(sender, heartbeat.commit.op);
-  if (!peer->has_forked && !peer->is_stopped()) follow_peer(*peer);
+  if (awaits_release_by(*peer)) {
+    hit_probe<"vsr.forgotten_promise">();
+    peer->heartbeat.view_message.reset();
+    receive_commit(*peer);
+  } else if (!peer->has_forked && !peer->is_stopped()) {
+    follow_peer(*peer);
+  }
   if (!needs_reply && heartbeat.hears_receiver) return;
   // A primary that waits for its first majority gives the exchange of nonces time to finish.
   if (needs_reply && is_primary()) restart_view_deadline();
@@ -98,7 +105,9 @@ Replica::Announcement Replica::make_announcement() const {
           .committed_epoch = membership_.epoch,
           .format_version = format_version_,
           .digest = digest_,
-          .nonce_renewal_count = peers_.get_renewal_count()};
+          .nonce_renewal_count = peers_.get_renewal_count(),
+          .pairing = get_durable_state().pairing,
+          .covers_partner = is_fresh() && pairing_.phase == format::PairingPhase::kPaired};
 }
 
 Heartbeat Replica::make_heartbeat(const Peer& peer) {
@@ -121,7 +130,9 @@ Heartbeat Replica::make_heartbeat(const Peer& peer) {
                       .digest = digest_,
                       .target_format = format_policy_.target,
                       .is_vote_asserted = is_vote_asserted(),
-                      .asserted_view_op = asserted_view_op_};
+                      .asserted_view_op = asserted_view_op_,
+                      .pairing = announced_.pairing,
+                      .covers_partner = announced_.covers_partner};
   heartbeat.clear_newer_fields(get_message_version());
   if (get_fork()) {
     // No peer, of any release, then follows this replica or fetches from it.

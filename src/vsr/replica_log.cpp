@@ -110,6 +110,7 @@ void Replica::set_format_version(FormatVersion version) {
   if (version == format_version_) return;
   log_info("event=format_changed group={} from={} to={}", group_, format_version_, version);
   format_version_ = version;
+  if (!has_feature(version, Feature::kPairings)) pairing_ = {};
   writes_.mark_state_changed();
   needs_advance_ = true;
 }

@@ -65,7 +65,8 @@ Result<format::EntryId> Replica::propose_format(FormatVersion version, Monotonic
                       "format version={} is outside readable_versions={}", version,
                       options_.readable_versions);
   }
-  if (!can_propose()) return make_cannot_propose_error(group_);
+  if (!can_propose() || (has_unreleased_pairing() && !has_feature(version, Feature::kPairings)))
+    return make_cannot_propose_error(group_);
   return propose_entry(format::EntryKind::kSetFormat,
                        format::encode_value(version, format_version_), 0, now);
 }

@@ -44,6 +44,7 @@ bool Replica::needs_loss_confirmation() const {
 void Replica::confirm_loss(MonotonicTime now) {
   advance_clock(now);
   recovery_.set_loss_confirmed(true);
+  if (awaits_partner()) end_pairing();
   advance_protocol();
 }
 
@@ -79,6 +80,7 @@ bool Replica::is_hinted_epoch_lost() const {
 // hears from every member, joins only a later view, and counts toward no majority.
 void Replica::replace_lost_member() {
   leave_normal_status("the loss of its member is confirmed");
+  end_pairing();
   if (is_behind_hint()) {
     membership_ = std::exchange(membership_hint_, {});
     peers_.set_membership(membership_, now_);

@@ -62,6 +62,10 @@ ReplicaStatus Replica::get_status() const {
                                       fmt::join(status.awaited_nodes, ", "));
     return status;
   }
+  if (awaits_partner()) {
+    status.awaited_nodes = {pairing_.partner};
+    return status;
+  }
   for (const Peer& peer : peers_) {
     if (peer.member_incarnation && !peer.is_connected_member()) {
       status.awaited_nodes.push_back(peer.node);
@@ -78,6 +82,7 @@ ReplicaStatus Replica::get_status() const {
 // Returns nothing unless the reachable members would form a quorum if all of them were fresh.
 std::vector<NodeId> Replica::list_unproven_nodes() const {
   if (!is_member() || get_fork()) return {};
+  if (awaits_partner()) return {identity_.node};
   const bool is_unproven = needs_freshness_proof() && !is_restored();
   if (is_unproven && (needs_epoch_confirmation() || !current_.awaited_next_members.empty())) {
     return {identity_.node};
@@ -138,6 +143,12 @@ std::string Replica::describe_wait(ReplicaProblem& problem) const {
     return "its committed log differs from a peer's, so it has stopped";
   }
   if (is_disk_stalled()) return "a disk write has not completed";
+  if (awaits_partner()) {
+    return fmt::format(
+        "while a member was absent, it promised to form no majority without node {}: it needs that "
+        "node, or `vrlog node attest-disk {}`",
+        pairing_.partner, identity_.node);
+  }
   // The log of a failed primary is no longer needed: the replica then waits for the next view.
   if (has_holes() || (!suspects_primary() && list_unproven_nodes().empty())) {
     if (fetcher_.needs_state_transfer()) return "it needs a state transfer";

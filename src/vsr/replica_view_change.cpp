@@ -53,6 +53,8 @@ void Replica::enter_epoch(const format::Membership& membership) {
   recorded_head_.reset();
   lost_head_.reset();
   recovery_.handle_epoch_entered();
+  // The partner's log ends the epoch, and such a log proves no replica fresh.
+  end_pairing();
   writes_.mark_log_replaced();
   needs_advance_ = true;
   ++statistics_.reconfiguration_count;

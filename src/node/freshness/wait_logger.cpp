@@ -20,8 +20,9 @@ void FreshnessWaitLogger::handle_tick(NodeId local_node, const ShardReplicas& re
   std::size_t replica_count = 0;
   std::set<NodeId> awaited_nodes;
   replicas.for_each_replica([&](const replica::HostedReplica& replica) {
-    if (replica.get_protocol().is_fresh()) return;
-    const vsr::ReplicaStatus status = replica.get_protocol().get_status();
+    const vsr::Replica& protocol = replica.get_protocol();
+    if (protocol.is_fresh() && !protocol.get_durable_state().pairing.has_partner()) return;
+    const vsr::ReplicaStatus status = protocol.get_status();
     if (!status.awaits_freshness) return;
     ++replica_count;
     awaited_nodes.insert(status.awaited_nodes.begin(), status.awaited_nodes.end());

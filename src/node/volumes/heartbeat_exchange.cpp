@@ -14,6 +14,7 @@ HeartbeatExchange::HeartbeatExchange(std::uint32_t shard_index, const ShardRepli
 void HeartbeatExchange::send_heartbeats(replica::ReplicaSet::HeartbeatsByNode heartbeats_by_node,
                                         std::uint32_t shard_count) {
   for (auto& [node, heartbeats] : heartbeats_by_node) {
+    if (!has_feature(peers_.format_level, Feature::kPairings)) send_pairings(node, heartbeats);
     for (vsr::Heartbeat& heartbeat : heartbeats) heartbeat.clear_newer_fields(peers_.format_level);
     peers_.send_message(node, net::Lane::kReplication,
                         replica::HeartbeatBundle{.shard_index = shard_index_,
@@ -22,6 +23,17 @@ void HeartbeatExchange::send_heartbeats(replica::ReplicaSet::HeartbeatsByNode he
                                                  .wal_position = replicas_.get_wal_position(),
                                                  .heartbeats = std::move(heartbeats)});
   }
+}
+
+// A group can be at a higher format than the node, and a partner needs the whole heartbeat.
+void HeartbeatExchange::send_pairings(NodeId node, std::vector<vsr::Heartbeat>& heartbeats) const {
+  std::erase_if(heartbeats, [&](const vsr::Heartbeat& heartbeat) {
+    if (heartbeat.pairing == format::Pairing{}) return false;
+    peers_.network.send_frame(
+        node, net::Lane::kReplication,
+        format::encode_frame(heartbeat, get_first_version(Feature::kPairings)));
+    return true;
+  });
 }
 
 bool HeartbeatExchange::check_wal_position(const net::PeerIdentity& sender,

@@ -30,6 +30,9 @@ class HeartbeatExchange {
     storage::WalPosition position = 0;
   };
 
+  // Sends the heartbeats that have a pairing as frames of their own, and removes them.
+  void send_pairings(NodeId node, std::vector<vsr::Heartbeat>& heartbeats) const;
+
   std::uint32_t shard_index_;
   const ShardReplicas& replicas_;
   const net::PeerSender& peers_;

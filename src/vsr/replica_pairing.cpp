@@ -1,0 +1,172 @@
+// How two of three members agree to form no majority without each other while the third is absent,
+// so that either can reboot. See journal/design/reboots.md.
+#include "base/log.h"
+#include "base/probe.h"
+#include "vsr/replica.h"
+
+namespace vrlog::vsr {
+namespace {
+
+using format::Pairing;
+using enum format::PairingPhase;
+
+constexpr std::size_t kPairingMemberCount = 3;
+
+bool is_absent_member(const Peer& peer) {
+  return peer.member_incarnation && !(peer.is_member() && peer.is_heard());
+}
+
+}  // namespace
+
+// The promise is kept by recording no heartbeat of the third member. Its votes, acknowledgements
+// and views then have no effect.
+bool Replica::is_excluded_by_pairing(NodeId sender, const Heartbeat& heartbeat) const {
+  return pairing_.has_partner() && sender != pairing_.partner &&
+         membership_.contains({sender, heartbeat.incarnation});
+}
+
+// Whether this replica has promised the sender in the round of its heartbeat.
+bool Replica::shares_pairing(const Peer& peer) const {
+  const Pairing& other = peer.heartbeat.pairing;
+  return pairing_.partner == peer.node && other.partner == identity_.node &&
+         other.round == pairing_.round;
+}
+
+// The peer can rely on a promise that an old disk has forgotten, so it must release that first.
+bool Replica::awaits_release_by(const Peer& peer) const {
+  const Pairing& other = peer.heartbeat.pairing;
+  return !is_fresh() && other.is_active() && other.partner == identity_.node &&
+         !shares_pairing(peer);
+}
+
+// If true, the partner holds every committed entry, and knows of every view that has started.
+bool Replica::is_covered_by_partner() const {
+  const Peer* partner = peers_.find_peer(pairing_.partner);
+  return recovery_.is_unproven() && partner != nullptr && partner->is_member() &&
+         partner->echoes_nonce() && partner->has_reported_view && shares_pairing(*partner) &&
+         partner->heartbeat.covers_partner;
+}
+
+// The third member has returned, and only the partner can release this replica from its promise.
+bool Replica::awaits_partner() const {
+  const Peer* partner = peers_.find_peer(pairing_.partner);
+  return pairing_.phase == kReleasing && (partner == nullptr || !partner->is_connected_member());
+}
+
+bool Replica::has_unreleased_pairing() const {
+  const auto has_partner = [](const Peer& peer) {
+    return peer.is_connected_member() && peer.heartbeat.pairing.has_partner();
+  };
+  return pairing_.has_partner() || peers_.count_peers(has_partner) > 0;
+}
+
+bool Replica::allows_pairing() const {
+  return options_.cold_start_quorum == ColdStartQuorum::kStrict &&
+         membership_.members.size() == kPairingMemberCount &&
+         has_feature(std::min({format_version_, format_policy_.target, format_policy_.floor}),
+                     Feature::kPairings);
+}
+
+// Both are fresh and work in a view that one of them leads, so neither has voted in a later one.
+bool Replica::works_in_view_with(const Peer& peer) const {
+  const Heartbeat& heartbeat = peer.heartbeat;
+  const bool is_peer_operating = is_view_primary()
+                                     ? heartbeat.find_message<StartViewOk>() != nullptr
+                                     : heartbeat.find_message<StartView>() != nullptr;
+  return is_fresh() && is_member() && is_operating() && peer.is_connected_member() &&
+         is_peer_operating && heartbeat.view == view_ &&
+         heartbeat.vote_scope == VoteScope::kMajority;
+}
+
+// Returns the member with which this replica could pair now, or null.
+const Peer* Replica::find_pairing_candidate() const {
+  if (!absence_start_time_ || !allows_pairing() || current_.blocking_op > commit_) return nullptr;
+  const auto found = std::ranges::find_if(
+      peers_, [this](const Peer& peer) { return works_in_view_with(peer); });
+  return found == peers_.end() ? nullptr : &*found;
+}
+
+Duration Replica::get_pairing_delay(MonotonicTime now) const {
+  if (!is_primary() || pairing_.has_partner() || !absence_start_time_ || !allows_pairing())
+    return Duration::max();
+  return *absence_start_time_ + options_.pairing_delay - now;
+}
+
+void Replica::set_pairing(Pairing pairing) {
+  if (pairing.phase == kPaired || (pairing_.has_partner() && !pairing.has_partner())) {
+    log_info("event={} group={} partner={}", pairing.has_partner() ? "paired" : "pairing_ended",
+             group_, pairing_.partner);
+  }
+  if (pairing.phase == kPromised) {
+    for (Peer& peer : peers_) {
+      if (peer.is_member() && peer.node != pairing.partner) peers_.forget_peer(peer);
+    }
+  } else if (!pairing.has_partner()) {
+    absence_start_time_.reset();
+  }
+  pairing_ = pairing;
+  writes_.mark_state_changed();
+  needs_advance_ = true;
+}
+
+void Replica::release_partner() {
+  if (pairing_.is_active()) set_pairing({pairing_.round, kReleasing, pairing_.partner});
+}
+
+void Replica::end_pairing() {
+  if (pairing_.has_partner()) set_pairing({.round = pairing_.round + 1});
+}
+
+// The primary promises first. A backup follows it, or refuses by leaving that round.
+void Replica::start_pairing() {
+  const Peer* candidate = find_pairing_candidate();
+  for (const Peer& peer : peers_) {
+    const Pairing& other = peer.heartbeat.pairing;
+    if (other.partner != identity_.node || other.round < pairing_.round) continue;
+    if (&peer != candidate || other.phase != kPromised)
+      return set_pairing({.round = other.round + 1});
+    // A kSetFormat entry that is still to be committed here could remove the promise.
+    if (commit_ >= peer.heartbeat.commit.op) set_pairing({other.round, kPromised, peer.node});
+    return;
+  }
+  if (candidate != nullptr && get_pairing_delay(host_time_) <= Duration::zero()) {
+    set_pairing({std::max(pairing_.round, candidate->heartbeat.pairing.round), kPromised,
+                 candidate->node});
+  }
+}
+
+void Replica::continue_pairing() {
+  if (!allows_pairing()) release_partner();
+  // That setting states for good what confirm_freshness states once.
+  if (options_.cold_start_quorum == ColdStartQuorum::kMajority) return end_pairing();
+  const Peer* partner = peers_.find_peer(pairing_.partner);
+  if (partner == nullptr || !partner->echoes_nonce()) return;
+  const Pairing& other = partner->heartbeat.pairing;
+  // A durable record never returns to an earlier phase, unless it is restored and so not fresh.
+  const bool is_released = other.round > pairing_.round ||
+                           (other.round == pairing_.round && other.phase == kReleasing);
+  if (is_released || !partner->is_member()) return end_pairing();
+  // Before its promise, the partner may have committed with the third member.
+  const bool holds_commits = get_durable_op() >= partner->heartbeat.commit.op || is_primary();
+  if (pairing_.phase == kPromised && shares_pairing(*partner) && works_in_view_with(*partner) &&
+      holds_commits) {
+    hit_probe<"vsr.paired">();
+    set_pairing({pairing_.round, kPaired, pairing_.partner});
+  }
+}
+
+void Replica::advance_pairing() {
+  if (!has_feature(format_version_, Feature::kPairings)) return;
+  if (peers_.count_peers(is_absent_member) != 1) {
+    absence_start_time_.reset();
+  } else if (!absence_start_time_) {
+    absence_start_time_ = host_time_;
+  }
+  if (pairing_.has_partner()) {
+    continue_pairing();
+  } else {
+    start_pairing();
+  }
+}
+
+}  // namespace vrlog::vsr
