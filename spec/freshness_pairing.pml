@@ -78,7 +78,7 @@ inline advance_pairing() {
   :: d_step { works_in_pair && phase[_pid] == UNPAIRED; set_phase(PROMISED) }
   :: d_step {
        works_in_pair && phase[_pid] == PROMISED && has_bit(promise_views[partner], own_view) &&
-         holds_commits && (phase[partner] != UNPAIRED || !has_bit(reported_peers, _pid));
+         holds_commits;
        set_phase(PAIRED)
      }
   :: d_step { is_active(_pid); set_phase(RELEASING) }
@@ -102,6 +102,9 @@ inline restore_phase(earlier_phase) {
 
 #define end_pairing() phase[_pid] = (has_promised(_pid) -> ENDED : phase[_pid])
 #define forget_cover() has_cover = 0
+/* The partner replaces the heartbeats of the earlier boots. */
+#define forget_promises_at(peer) \
+  promise_views[_pid] = ((peer) == partner -> 0 : promise_views[_pid])
 #else
 #define is_covered 0
 #define excludes(r, other) 0
@@ -110,4 +113,5 @@ inline restore_phase(earlier_phase) {
 #define record_promise() skip
 #define end_pairing() skip
 #define forget_cover() skip
+#define forget_promises_at(peer) skip
 #endif

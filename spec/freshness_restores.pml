@@ -88,6 +88,7 @@ inline exchange_nonces(peer) {
       !awaits_release_by(peer % REPLICA_COUNT);
     reported_peers = reported_peers | 1 << peer;
     clear_votes_at(peer);
+    forget_promises_at(peer);
     later = view[peer % REPLICA_COUNT];
     view_floor = (later > view_floor -> later : view_floor);
     if
