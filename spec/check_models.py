@@ -81,6 +81,7 @@ SEEDED_BUGS = {
 THREE = "MEMBER_COUNT=3 VIEW_COUNT=3 ENTRY_COUNT=2"
 FIVE = "MEMBER_COUNT=5 VIEW_COUNT=2 ENTRY_COUNT=1"
 LEARNER = "MEMBER_COUNT=3 RECONFIGURATION EPOCH_VIEW=2 VIEW_COUNT=4 ENTRY_COUNT=2"
+PAIRING = THREE + " REGISTRATIONS"
 ATTESTATION = THREE + " FORKS WRONG_ATTESTATION"
 
 # Without FAULTY, every replica may be restored, one after the other.
@@ -96,7 +97,7 @@ FRESHNESS_CONFIGURATIONS = {
     ]
     for replica in replicas
 } | {
-    f"freshness_pairing_third{third}_replica{replica}": f"{THREE} THIRD={third} FAULTY={replica}"
+    f"freshness_pairing_third{third}_replica{replica}": f"{PAIRING} THIRD={third} FAULTY={replica}"
     for third in range(3) for replica in range(3)
 } | {
     f"freshness_pairing_learner_replica{replica}": f"{LEARNER} THIRD=2 FAULTY={replica}"
@@ -133,6 +134,8 @@ FRESHNESS_BUGS = {
     "BUG_PAIRED_PRIMARY_COUNTS_THIRD": THREE + " THIRD=2 FAULTY=0",
     "BUG_PAIRED_REPLICA_LACKS_COMMITS": THREE + " THIRD=2 FAULTY=0",
     "BUG_PROMISE_ENDS_WITHOUT_RELEASE": THREE + " THIRD=2 FAULTY=0",
+    "BUG_COVERED_VOTE_COUNTS_AFTER_RELEASE": THREE + " THIRD=0 FAULTY=2",
+    "BUG_COVER_IGNORES_REGISTRATION": PAIRING + " THIRD=2 FAULTY=0",
     "BUG_OLD_DISK_IGNORES_FORGOTTEN_PROMISE": THREE + " THIRD=1 FAULTY=2",
 }
 

@@ -52,6 +52,7 @@ byte view_floor;
 #define NO_VOTE 0
 #define STRICT_SCOPE 1
 #define MAJORITY_SCOPE 2
+#define COVERED_SCOPE 3
 #define get_slot(v, r) ((v) * REPLICA_COUNT + (r))
 byte vote_scope[VIEW_COUNT * REPLICA_COUNT];
 byte vote_log[VIEW_COUNT * REPLICA_COUNT];
@@ -81,6 +82,11 @@ hidden byte vote_count;
 #define is_fresh (!is_old || !is_unproven)
 #define is_idle (!is_old || !is_installing)
 #define ends_epoch(log) (!get_epoch(own_view) && ((log) & reconfigure_entries))
+#ifdef FAULTY
+#define may_be_restored(r) ((r) == FAULTY)
+#else
+#define may_be_restored(r) 1
+#endif
 
 #include "freshness_pairing.pml"
 #include "freshness_views.pml"

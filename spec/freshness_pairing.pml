@@ -21,6 +21,8 @@ byte promise_views[REPLICA_COUNT];
 byte exclusive_views;
 /* The old replica has a heartbeat with covers_partner. */
 bit has_cover;
+/* The control group has committed a registration that has let the replica end its promise alone. */
+bit has_withdrawn[REPLICA_COUNT];
 
 #define has_promised(r) (phase[r] != UNPAIRED && phase[r] != ENDED)
 #define is_active(r) (phase[r] == PROMISED || phase[r] == PAIRED)
@@ -45,6 +47,16 @@ bit has_cover;
 #else
 #define holds_commits is_prefix(committed_in[own_view], entries[_pid])
 #endif
+#ifdef BUG_COVER_IGNORES_REGISTRATION
+#define may_be_covered 1
+#else
+#define may_be_covered !has_withdrawn[_pid]
+#endif
+#ifdef BUG_COVERED_VOTE_COUNTS_AFTER_RELEASE
+#define counts_covered_vote 1
+#else
+#define counts_covered_vote has_promised(_pid)
+#endif
 #ifdef BUG_PROMISE_ENDS_WITHOUT_RELEASE
 #define is_released 1
 #else
@@ -65,7 +77,7 @@ inline record_promise() {
 
 inline set_phase(next_phase) {
   phase[_pid] = next_phase;
-  past_phases[_pid] = past_phases[_pid] | 1 << next_phase;
+  past_phases[_pid] = past_phases[_pid] | may_be_restored(_pid) << next_phase;
   record_promise()
 }
 
@@ -84,8 +96,12 @@ inline advance_pairing() {
   :: d_step { is_active(_pid); set_phase(RELEASING) }
   :: d_step { is_in_pair && phase[_pid] != ENDED && (phase[_pid] == UNPAIRED || is_released);
               set_phase(ENDED) }
+#ifdef REGISTRATIONS
+  :: d_step { has_promised(_pid); has_withdrawn[_pid] = may_be_restored(_pid); set_phase(ENDED) }
+#endif
   :: d_step {
-       is_in_pair && !is_fresh && has_bit(reported_peers, partner) && phase[partner] == PAIRED;
+       is_in_pair && !is_fresh && has_bit(reported_peers, partner) && phase[partner] == PAIRED &&
+         may_be_covered;
        has_cover = 1
      }
   fi
@@ -107,6 +123,7 @@ inline restore_phase(earlier_phase) {
   promise_views[_pid] = ((peer) == partner -> 0 : promise_views[_pid])
 #else
 #define is_covered 0
+#define counts_covered_vote 0
 #define excludes(r, other) 0
 #define counted_holders ALL_REPLICAS
 #define awaits_release_by(r) 0

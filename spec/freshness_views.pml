@@ -82,17 +82,12 @@ inline receive_prepare() {
 #ifdef BUG_UNPROVEN_VOTE_COUNTS_IN_MAJORITY
 #define counts_in_majority 1
 #else
-#define counts_in_majority (is_fresh || is_covered)
+#define counts_in_majority is_fresh
 #endif
 /* Until it has seen the new boot, a replica may believe anything that the earlier boots said. */
 #define appears_in_view(r) \
   (view[r] >= own_view || ((r) == old_replica && !has_bit(reported_peers, _pid)))
 #define can_use_votes(v) (!has_bit(started_views, v) || may_be_restored(get_primary(v)))
-#ifdef FAULTY
-#define may_be_restored(r) ((r) == FAULTY)
-#else
-#define may_be_restored(r) 1
-#endif
 
 /* A vote counts toward a bare majority only once enough members other than the primary have the
  * view that a later boot of the voter must hear of it. Only a restore makes that matter. */
@@ -108,7 +103,7 @@ inline send_vote() {
      (!is_old || is_view_primary || has_bit(reported_peers, get_primary(own_view))) ->
     vote_scope[get_slot(own_view, _pid)] =
       (counts_in_majority && (vote_count >= OBSERVER_COUNT || !may_be_restored(_pid)) ->
-         MAJORITY_SCOPE : STRICT_SCOPE);
+         MAJORITY_SCOPE : (is_covered -> COVERED_SCOPE : STRICT_SCOPE));
     vote_log[get_slot(own_view, _pid)] = entries[_pid];
     vote_rank[get_slot(own_view, _pid)] = log_view[_pid] * 8 + count_bits(entries[_pid])
   :: else
@@ -217,7 +212,8 @@ inline select_log(voter) {
       :: has_vote(cursor) &&
          vote_rank[get_slot(own_view, cursor)] <= vote_rank[get_slot(own_view, voter)] ->
         lower_count++;
-        fresh_count = fresh_count + (vote_scope[get_slot(own_view, cursor)] == MAJORITY_SCOPE)
+        fresh_count = fresh_count + (vote_scope[get_slot(own_view, cursor)] == MAJORITY_SCOPE) +
+                      (vote_scope[get_slot(own_view, cursor)] == COVERED_SCOPE && counts_covered_vote)
       :: else
       fi
     }

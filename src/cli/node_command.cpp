@@ -1,11 +1,18 @@
+#include <unistd.h>
+
 #include "cli/admin_command.h"
 #include "cli/commands.h"
 #include "cli/progress.h"
 #include "cli/upgrade_options.h"
+#include "io/linux/linux_event_loop.h"
+#include "io/linux/tmpfs_memory.h"
 #include "node/config/settings.h"
 #include "node/config/stored_settings.h"
 #include "node/process/certificate_monitor.h"
+#include "node/process/preflight.h"
 #include "node/process/run_node.h"
+#include "node/process/witness_directory.h"
+#include "storage/saved_witness.h"
 
 namespace vrlog::cli {
 namespace {
@@ -55,6 +62,26 @@ Result<> run_config(const Arguments& arguments) {
     values[setting.name] = setting.field.format_value();
   }
   print_result(arguments, values, print_fields);
+  return {};
+}
+
+Result<> run_save_witness(const Arguments& arguments) {
+  const node::NodeConfig config = TRY(node::load_config(make_config_source(arguments)));
+  const std::string witness_directory = node::get_witness_directory(::geteuid());
+  io::TmpfsMemory memory(witness_directory);
+  storage::DirectoryOptions options = node::make_inspection_options(config.options);
+  options.should_lock = true;
+  options.volatile_memory = &memory;
+  const std::size_t replica_count = TRY(
+      storage::save_witness(io::get_linux_disk(), options, config.options.list_data_directories()));
+  if (replica_count == 0) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "witness_directory={} proves no replica fresh; run this as the node's user, "
+                      "after the node has stopped and before the machine reboots",
+                      witness_directory);
+  }
+  print_result(arguments, {{"replica_count", replica_count}},
+               make_line_printer("The disk holds the proof of {replica_count} replicas."));
   return {};
 }
 
@@ -112,6 +139,9 @@ std::vector<Command> make_local_commands() {
            .can_refuse_boot = true},
           {"upgrade", "Switch the node on this machine to a newer or older binary.",
            join_options(upgrade_options, make_upgrade_options("1d")), run_upgrade},
+          {"save-witness",
+           "Before a reboot, store on the stopped node's disk the proof that it is current.",
+           upgrade_options, run_save_witness},
           {"add-disk",
            "Make the node on this machine use a new, replaced or repaired disk, while it serves.",
            join_options(upgrade_options,

@@ -26,6 +26,8 @@ struct Pairing {
   PairingPhase phase = PairingPhase::kUnpaired;
   // NodeId{} in PairingPhase::kUnpaired.
   NodeId partner;
+  // The promise ends once the control group has a later registration of the third member's node.
+  std::uint64_t registration_version = 0;
 
   bool has_partner() const { return phase != PairingPhase::kUnpaired; }
   // Whether the replica relies on the promise of its partner, or may come to in this round.
@@ -37,6 +39,7 @@ struct Pairing {
     field("round", self.round);
     field("phase", self.phase);
     field("partner", self.partner);
+    field("registration_version", self.registration_version);
   }
 };
 

@@ -43,6 +43,8 @@ struct RecoveredReplica {
   std::vector<format::Entry> entries;
   // The replica was fresh in the previous process, and the files hold all of its writes.
   bool is_fresh = false;
+  // It would be fresh if this boot were the only one since storage::save_witness.
+  bool has_saved_proof = false;
   // In the previous process, its freshness rested on an attestation alone.
   bool is_attested = false;
   // The head is unknown, and a write that the last power loss tore does not explain that.

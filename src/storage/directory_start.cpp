@@ -94,6 +94,12 @@ class DirectoryStarter {
                .support = limit_support(options.support, level)};
     } else if (needs_new_disk_id()) {
       node_.disk_id = generate_disk_id(loop_);
+      // No arbiter compares the generations of two DiskIds.
+      for (DataDirectory& directory : directories_) {
+        for (RecoveredShard& shard : directory.shards) {
+          for (RecoveredReplica& replica : shard.replicas) replica.has_saved_proof = false;
+        }
+      }
       log_warning("event=disk_id_replaced disk_id={:#x} is_restored={}", node_.disk_id,
                   std::ranges::any_of(directories_, &DataDirectory::is_restored));
     }

@@ -126,6 +126,12 @@ void ShardWitness::clear_proofs() {
     store_word(get_stamp_word(index) + kIncarnationOffset, 0);
 }
 
+void ShardWitness::revoke_proofs() {
+  clear_proofs();
+  for (std::size_t copy = 0; copy < kCopyCount; ++copy)
+    store_word(kFirstChangeTimeWord + copy, UINT64_MAX);
+}
+
 void ShardWitness::clear_replicas() {
   for (std::uint32_t index = 0; get_stamp_word(index) < words_.size(); ++index)
     record_replica(index, {});

@@ -92,6 +92,8 @@ class ShardWitness {
 
   // Forgets the fresh replicas and the founding proof.
   void clear_proofs();
+  // The same, and until record_positions, no verdict is kCurrent.
+  void revoke_proofs();
   // Forgets what it has about each slot's replica.
   void clear_replicas();
   // Until record_positions, every verdict is kUnknown.

@@ -3,6 +3,7 @@
 #include "base/probe.h"
 #include "format/features.h"
 #include "storage/move_marker.h"
+#include "storage/saved_witness.h"
 #include "storage/shard_recovery.h"
 #include "storage/volume_set.h"
 
@@ -106,7 +107,8 @@ void discard_proofs(std::span<DataDirectory> directories, std::string_view reaso
     for (RecoveredShard& shard : directory.shards) {
       if (shard.has_proof()) shard.image->unproven_reason = reason;
       shard.is_current = false;
-      for (RecoveredReplica& replica : shard.replicas) replica.is_fresh = false;
+      for (RecoveredReplica& replica : shard.replicas)
+        replica.is_fresh = replica.has_saved_proof = false;
     }
   }
 }
@@ -156,6 +158,7 @@ Result<VolumeSet> inspect_volumes(io::Disk& disk, const DirectoryOptions& option
       volumes.failures.emplace(directory.options.path, result.error());
     }
   }
+  read_saved_witness(disk, directories);
   if (!are_from_same_boot(directories)) {
     hit_probe<"storage.volume_set_changed">();
     // If the boot kept a proof with a new DiskId or generation, peers could not refuse volumes

@@ -129,12 +129,14 @@ struct Heartbeat {
   format::Pairing pairing;
   // The sender is fresh and in PairingPhase::kPaired.
   bool covers_partner = false;
+  // The sender is not fresh, and its vote_scope holds only in a quorum with its partner.
+  bool is_covered = false;
 
   // Precedes the encoding at version.
   void clear_newer_fields(FormatVersion version) {
     if (has_feature(version, Feature::kPairings)) return;
     pairing = {};
-    covers_partner = false;
+    covers_partner = is_covered = false;
     if (has_feature(version, Feature::kForkEvidence)) return;
     is_vote_asserted = false;
     asserted_view_op = {};
@@ -169,6 +171,7 @@ struct Heartbeat {
     field("asserted_view_op", self.asserted_view_op, Feature::kForkEvidence);
     field("pairing", self.pairing, Feature::kPairings);
     field("covers_partner", self.covers_partner, Feature::kPairings);
+    field("is_covered", self.is_covered, Feature::kPairings);
   }
 };
 

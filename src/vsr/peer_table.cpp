@@ -54,7 +54,7 @@ PeerTable::Update PeerTable::record_heartbeat(NodeId sender, const Heartbeat& he
   }
   const bool needs_reply = !peer.is_heard() || heartbeat.nonce != peer.heartbeat.nonce;
   peer.heartbeat = heartbeat;
-  peer.was_fresh = (peer.was_fresh && is_same_boot) || heartbeat.vote_scope == VoteScope::kMajority;
+  peer.was_fresh = (peer.was_fresh && is_same_boot) || peer.is_fresh();
   peer.commit = heartbeat.commit.op;
   peer.receive_time = now;
   peer.has_failed = false;

@@ -62,6 +62,9 @@ struct Peer {
     return !has_failed && !has_forked && echoes_nonce() && heartbeat.hears_receiver;
   }
   bool is_connected_member() const { return is_member() && is_connected(); }
+  bool is_fresh() const {
+    return heartbeat.vote_scope == VoteScope::kMajority && !heartbeat.is_covered;
+  }
   bool is_stopped() const { return heartbeat.digest == kForkDigest; }
   // A connected peer's vote belongs to its present boot, and its log can be fetched.
   const DoViewChange* find_vote(format::EpochView view) const {

@@ -28,6 +28,16 @@ struct FormatPolicy {
   FormatVersion floor = format::VersionRange{}.max;
 };
 
+// What the host's copy of the cluster metadata says about the last registration of a node.
+struct Registration {
+  NodeId node;
+  std::uint64_t version = 0;
+  // The metadata includes every change from before this boot.
+  bool is_current = false;
+
+  bool operator==(const Registration&) const = default;
+};
+
 // One replica of one group: events in, Effects out. docs/internals/protocol.md describes the
 // protocol.
 //
@@ -160,6 +170,7 @@ class Replica {
   bool needs_epoch_confirmation() const;
   // Whether the replica on node, a member or a learner, has told this boot its view.
   bool has_reported_since_boot(NodeId node) const;
+  bool has_report_of_fresh_member(NodeId node) const;
   // Since this boot, the host has learned that the group never left the replica's present epoch.
   void confirm_epoch(MonotonicTime now);
   // The nodes whose answers the host needs for confirm_epoch. get_status names them.
@@ -195,11 +206,17 @@ class Replica {
   bool needs_freshness_proof() const {
     return !is_fresh() && options_.cold_start_quorum == ColdStartQuorum::kStrict;
   }
-  // Supplies the proof of BootState::is_fresh after the boot. A restored replica ignores it. It
-  // also ends a promise to a partner that cannot release it.
+  // Supplies the proof of BootState::is_fresh after the boot. A restored replica ignores it.
+  void accept_freshness_proof(MonotonicTime now);
+  // The same on an operator's word. It also ends a promise to a partner that cannot release it.
   void confirm_freshness(MonotonicTime now);
   // Returns the time after now from which handle_tick starts a pairing, or Duration::max().
   Duration get_pairing_delay(MonotonicTime now) const;
+  // Returns the member that a present or future pairing excludes, or NodeId{}. Except in the
+  // control group, the host keeps the replica informed of that node's registration.
+  NodeId find_third_member() const;
+  const Registration& get_registration() const { return registration_; }
+  void set_registration(const Registration& registration, MonotonicTime now);
   // Whether is_fresh() rests on confirm_freshness alone. See BootState::is_attested.
   bool is_attested() const { return is_attested_; }
   // Set once the replica has stopped because of a fork. It then votes, acknowledges, serves and
@@ -286,6 +303,7 @@ class Replica {
     std::uint64_t nonce_renewal_count = 0;
     format::Pairing pairing;
     bool covers_partner = false;
+    bool is_covered = false;
 
     bool operator==(const Announcement&) const = default;
   };
@@ -426,13 +444,16 @@ class Replica {
   bool is_excluded_by_pairing(NodeId sender, const Heartbeat& heartbeat) const;
   bool shares_pairing(const Peer& peer) const;
   bool awaits_release_by(const Peer& peer) const;
+  bool is_promise_outdated() const;
   bool is_covered_by_partner() const;
+  VoteScope get_vote_scope(const Peer& peer) const;
   bool awaits_partner() const;
   bool has_unreleased_pairing() const;
   bool allows_pairing() const;
   bool works_in_view_with(const Peer& peer) const;
   const Peer* find_pairing_candidate() const;
   void set_pairing(format::Pairing pairing);
+  void promise_partner(std::uint32_t round, NodeId partner);
   void release_partner();
   void end_pairing();
   void start_pairing();
@@ -528,6 +549,7 @@ class Replica {
   // From confirm_freshness until the replica is a member with the durable log of a view.
   bool is_attested_;
   format::Pairing pairing_;
+  Registration registration_;
   // The host's time since which exactly one other member has not been heard.
   std::optional<MonotonicTime> absence_start_time_;
 

@@ -19,6 +19,12 @@ bool Replica::has_reported_since_boot(NodeId node) const {
   return peer != nullptr && peer->has_reported_view;
 }
 
+bool Replica::has_report_of_fresh_member(NodeId node) const {
+  const Peer* peer = peers_.find_peer(node);
+  return peer != nullptr && peer->is_connected_member() && peer->has_reported_view &&
+         peer->is_fresh();
+}
+
 // Counts the other members that have told this replica their view since it booted.
 std::size_t Replica::count_reported_members() const {
   return peers_.count_stopped_members(membership_) + peers_.count_peers([](const Peer& peer) {
@@ -84,13 +90,17 @@ VoteScope Replica::get_vote_scope() const {
                                                            : VoteScope::kStrictQuorum;
 }
 
-void Replica::confirm_freshness(MonotonicTime now) {
-  if (!recovery_.is_unproven() && !awaits_partner()) return;
+void Replica::accept_freshness_proof(MonotonicTime now) {
   advance_clock(now);
-  if (awaits_partner()) end_pairing();
-  is_attested_ |= recovery_.is_unproven();
   recovery_.mark_fresh();
   advance_protocol();
+}
+
+void Replica::confirm_freshness(MonotonicTime now) {
+  if (!recovery_.is_unproven() && !awaits_partner()) return;
+  if (awaits_partner()) end_pairing();
+  is_attested_ |= recovery_.is_unproven();
+  accept_freshness_proof(now);
 }
 
 // If head ends the epoch, an old disk may have acted in the next one, with only the members of that

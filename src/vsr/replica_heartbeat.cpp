@@ -107,7 +107,8 @@ Replica::Announcement Replica::make_announcement() const {
           .digest = digest_,
           .nonce_renewal_count = peers_.get_renewal_count(),
           .pairing = get_durable_state().pairing,
-          .covers_partner = is_fresh() && pairing_.phase == format::PairingPhase::kPaired};
+          .covers_partner = is_fresh() && pairing_.phase == format::PairingPhase::kPaired,
+          .is_covered = is_covered_by_partner()};
 }
 
 Heartbeat Replica::make_heartbeat(const Peer& peer) {
@@ -132,7 +133,8 @@ Heartbeat Replica::make_heartbeat(const Peer& peer) {
                       .is_vote_asserted = is_vote_asserted(),
                       .asserted_view_op = asserted_view_op_,
                       .pairing = announced_.pairing,
-                      .covers_partner = announced_.covers_partner};
+                      .covers_partner = announced_.covers_partner,
+                      .is_covered = announced_.is_covered};
   heartbeat.clear_newer_fields(get_message_version());
   if (get_fork()) {
     // No peer, of any release, then follows this replica or fetches from it.

@@ -228,9 +228,8 @@ bool Replica::is_caught_up(const Peer& peer) const {
   const ReplicationStream& stream = peer.stream;
   const Op head = log_.get_head().op;
   // A learner that is not fresh yet could not count toward a majority of the next epoch.
-  return peer.is_connected() && peer.heartbeat.can_acknowledge &&
-         peer.heartbeat.vote_scope == VoteScope::kMajority && stream.acknowledged &&
-         stream.sent == head &&
+  return peer.is_connected() && peer.heartbeat.can_acknowledge && peer.is_fresh() &&
+         stream.acknowledged && stream.sent == head &&
          (stream.acknowledged == head || now_ - stream.sample_time < options_.failure_timeout / 2);
 }
 

@@ -39,12 +39,42 @@ bool Replica::awaits_release_by(const Peer& peer) const {
          !shares_pairing(peer);
 }
 
+NodeId Replica::find_third_member() const {
+  if (!pairing_.has_partner() && !(absence_start_time_ && allows_pairing())) return {};
+  const auto found = std::ranges::find_if(peers_, [this](const Peer& peer) {
+    return peer.node != pairing_.partner && is_absent_member(peer);
+  });
+  return found == peers_.end() ? NodeId{} : found->node;
+}
+
+void Replica::set_registration(const Registration& registration, MonotonicTime now) {
+  advance_clock(now);
+  registration_ = registration;
+  advance_protocol();
+}
+
+// Every later boot learns this too before it uses the pairing, so the partner need not.
+bool Replica::is_promise_outdated() const {
+  return registration_.version > pairing_.registration_version &&
+         registration_.node == find_third_member();
+}
+
 // If true, the partner holds every committed entry, and knows of every view that has started.
 bool Replica::is_covered_by_partner() const {
+  if (!recovery_.is_unproven() || !pairing_.has_partner()) return false;
+  const bool has_kept_promise =
+      group_ == kControlGroup || (registration_.is_current && !is_promise_outdated() &&
+                                  registration_.node == find_third_member());
   const Peer* partner = peers_.find_peer(pairing_.partner);
-  return recovery_.is_unproven() && partner != nullptr && partner->is_member() &&
+  return has_kept_promise && partner != nullptr && partner->is_member() &&
          partner->echoes_nonce() && partner->has_reported_view && shares_pairing(*partner) &&
          partner->heartbeat.covers_partner;
+}
+
+// After a release, a covered vote could form a majority with the third member's.
+VoteScope Replica::get_vote_scope(const Peer& peer) const {
+  return peer.heartbeat.is_covered && !shares_pairing(peer) ? VoteScope::kStrictQuorum
+                                                            : peer.heartbeat.vote_scope;
 }
 
 // The third member has returned, and only the partner can release this replica from its promise.
@@ -74,8 +104,7 @@ bool Replica::works_in_view_with(const Peer& peer) const {
                                      ? heartbeat.find_message<StartViewOk>() != nullptr
                                      : heartbeat.find_message<StartView>() != nullptr;
   return is_fresh() && is_member() && is_operating() && peer.is_connected_member() &&
-         is_peer_operating && heartbeat.view == view_ &&
-         heartbeat.vote_scope == VoteScope::kMajority;
+         is_peer_operating && heartbeat.view == view_ && peer.is_fresh();
 }
 
 // Returns the member with which this replica could pair now, or null.
@@ -97,20 +126,24 @@ void Replica::set_pairing(Pairing pairing) {
     log_info("event={} group={} partner={}", pairing.has_partner() ? "paired" : "pairing_ended",
              group_, pairing_.partner);
   }
-  if (pairing.phase == kPromised) {
-    for (Peer& peer : peers_) {
-      if (peer.is_member() && peer.node != pairing.partner) peers_.forget_peer(peer);
-    }
-  } else if (!pairing.has_partner()) {
-    absence_start_time_.reset();
-  }
+  if (!pairing.has_partner()) absence_start_time_.reset();
   pairing_ = pairing;
   writes_.mark_state_changed();
   needs_advance_ = true;
 }
 
+void Replica::promise_partner(std::uint32_t round, NodeId partner) {
+  const std::uint64_t version =
+      registration_.node == find_third_member() ? registration_.version : 0;
+  for (Peer& peer : peers_) {
+    if (peer.is_member() && peer.node != partner) peers_.forget_peer(peer);
+  }
+  set_pairing({round, kPromised, partner, version});
+}
+
 void Replica::release_partner() {
-  if (pairing_.is_active()) set_pairing({pairing_.round, kReleasing, pairing_.partner});
+  if (pairing_.is_active())
+    set_pairing({pairing_.round, kReleasing, pairing_.partner, pairing_.registration_version});
 }
 
 void Replica::end_pairing() {
@@ -126,19 +159,18 @@ void Replica::start_pairing() {
     if (&peer != candidate || other.phase != kPromised)
       return set_pairing({.round = other.round + 1});
     // A kSetFormat entry that is still to be committed here could remove the promise.
-    if (commit_ >= peer.heartbeat.commit.op) set_pairing({other.round, kPromised, peer.node});
+    if (commit_ >= peer.heartbeat.commit.op) promise_partner(other.round, peer.node);
     return;
   }
-  if (candidate != nullptr && get_pairing_delay(host_time_) <= Duration::zero()) {
-    set_pairing({std::max(pairing_.round, candidate->heartbeat.pairing.round), kPromised,
-                 candidate->node});
-  }
+  if (candidate != nullptr && get_pairing_delay(host_time_) <= Duration::zero())
+    promise_partner(std::max(pairing_.round, candidate->heartbeat.pairing.round), candidate->node);
 }
 
 void Replica::continue_pairing() {
   if (!allows_pairing()) release_partner();
-  // That setting states for good what confirm_freshness states once.
-  if (options_.cold_start_quorum == ColdStartQuorum::kMajority) return end_pairing();
+  // ColdStartQuorum::kMajority states for good what confirm_freshness states once.
+  if (options_.cold_start_quorum == ColdStartQuorum::kMajority || is_promise_outdated())
+    return end_pairing();
   const Peer* partner = peers_.find_peer(pairing_.partner);
   if (partner == nullptr || !partner->echoes_nonce()) return;
   const Pairing& other = partner->heartbeat.pairing;
@@ -151,7 +183,7 @@ void Replica::continue_pairing() {
   if (pairing_.phase == kPromised && shares_pairing(*partner) && works_in_view_with(*partner) &&
       holds_commits) {
     hit_probe<"vsr.paired">();
-    set_pairing({pairing_.round, kPaired, pairing_.partner});
+    set_pairing({pairing_.round, kPaired, pairing_.partner, pairing_.registration_version});
   }
 }
 

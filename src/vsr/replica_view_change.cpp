@@ -104,7 +104,7 @@ void Replica::select_target() {
     votes.push_back({.node = identity_.node, .scope = get_vote_scope(), .message = *own_vote});
     for (const Peer& peer : peers_) {
       if (const DoViewChange* vote = peer.find_vote(view_)) {
-        votes.push_back({.node = peer.node, .scope = peer.heartbeat.vote_scope, .message = *vote});
+        votes.push_back({.node = peer.node, .scope = get_vote_scope(peer), .message = *vote});
       }
     }
     votes.insert(votes.end(), peers_.count_stopped_members(membership_),

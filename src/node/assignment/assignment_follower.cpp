@@ -30,6 +30,7 @@ AssignmentFollower::AssignmentFollower(const Dependencies& dependencies, const R
                                        storage::RecoveredShard& recovered)
     : dependencies_(dependencies),
       founding_proof_(resources.founding_proof),
+      saved_proofs_(recovered),
       coordinator_type_(resources.loop,
                         std::bind_front(&AssignmentFollower::get_topic_status, this)),
       replicas_({.options = dependencies.options,

@@ -7,6 +7,7 @@
 #include "node/assignment/topic_name_history.h"
 #include "node/cluster_view.h"
 #include "node/freshness/founding_proof.h"
+#include "node/freshness/saved_proofs.h"
 #include "node/routing/router.h"
 #include "replica/lifecycle/replica_set.h"
 
@@ -78,6 +79,7 @@ class AssignmentFollower final : replica::AssignmentSource {
 
   const Dependencies& dependencies_;
   FoundingProof& founding_proof_;
+  SavedProofs saved_proofs_;
   std::shared_ptr<const control::ClusterMetadata> metadata_;
   TopicNameHistory topic_names_;
   ControlGroupType control_type_{dependencies_.node};

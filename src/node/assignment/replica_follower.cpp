@@ -86,7 +86,25 @@ void ReplicaFollower::confirm_restore(const replica::HostedReplica& replica) {
     operator_confirmed_epoch_ = protocol.get_membership().epoch;
 }
 
+void ReplicaFollower::supply_freshness_evidence(replica::HostedReplica& replica) {
+  const vsr::Replica& protocol = replica.get_protocol();
+  if (owner_.saved_proofs_.claim_proof(protocol, get_metadata(), owner_.is_process_registered()))
+    replica.send_event(std::mem_fn(&vsr::Replica::accept_freshness_proof));
+  const NodeId third_member = group_ == kControlGroup ? NodeId{} : protocol.find_third_member();
+  if (third_member == NodeId{}) return;
+  const control::NodeInfo* node = get_metadata().find_node(third_member);
+  const vsr::Registration registration{
+      .node = third_member,
+      .version = node != nullptr ? node->registration_version.value : 0,
+      .is_current = node != nullptr && owner_.is_process_registered()};
+  if (registration == protocol.get_registration()) return;
+  replica.send_event([&](vsr::Replica& target, MonotonicTime now) {
+    target.set_registration(registration, now);
+  });
+}
+
 void ReplicaFollower::run_periodic_tasks(replica::HostedReplica& replica) {
+  supply_freshness_evidence(replica);
   if (replica.get_protocol().is_loss_confirmed() && owner_.is_process_registered()) {
     replica.send_event(
         [&](vsr::Replica& protocol, MonotonicTime /*now*/) { protocol.set_hint_outdated(false); });

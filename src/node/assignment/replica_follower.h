@@ -29,6 +29,7 @@ class ReplicaFollower final : public replica::GroupFollower {
   const control::ClusterMetadata& get_metadata() const { return *owner_.metadata_; }
   replica::ReplicaContext& get_context() const { return owner_.replicas_.get_context(); }
   bool is_epoch_current(const replica::HostedReplica& replica) const;
+  void supply_freshness_evidence(replica::HostedReplica& replica);
   void update_reconciler(replica::HostedReplica& replica);
 
   AssignmentFollower& owner_;

@@ -1,0 +1,53 @@
+#include "node/freshness/saved_proofs.h"
+
+namespace vrlog::node {
+namespace {
+
+// Every boot from one state of the disk makes the same choice. The primary ran at the shutdown.
+NodeId choose_arbiter(const format::DurableState& state) {
+  const format::Member& primary = state.membership.get_primary(state.view);
+  return (primary != state.identity ? primary : state.membership.get_primary(state.view + 1)).node;
+}
+
+}  // namespace
+
+SavedProofs::SavedProofs(const storage::RecoveredShard& shard) {
+  for (const storage::RecoveredReplica& replica : shard.replicas) {
+    if (!replica.has_saved_proof) continue;
+    const format::DurableState& state = *replica.state;
+    Proof proof{.identity = state.identity, .epoch = state.membership.epoch};
+    if (replica.group == kControlGroup) {
+      // Of five members, an earlier boot can have become fresh unheard by any one.
+      if (state.membership.members.size() != 3) continue;
+      proof.arbiter = choose_arbiter(state);
+    }
+    proofs_.emplace(replica.group, proof);
+  }
+}
+
+bool SavedProofs::claim_proof(const vsr::Replica& protocol,
+                              const control::ClusterMetadata& metadata, bool is_registered) {
+  const format::DurableState& state = protocol.get_durable_state();
+  const auto found = proofs_.find(state.group);
+  if (found == proofs_.end()) return false;
+  const Proof& proof = found->second;
+  if (protocol.is_fresh() || state.identity != proof.identity ||
+      protocol.get_membership().epoch != proof.epoch) {
+    proofs_.erase(found);
+    return false;
+  }
+  if (proof.arbiter != NodeId{}) {
+    if (!protocol.has_report_of_fresh_member(proof.arbiter)) return false;
+  } else {
+    // An earlier boot that never registered has been heard by the members of its epoch, which
+    // refuse this one. A node that a move adds need not have heard it.
+    const control::Assignment* assignment = metadata.find_assignment(state.group);
+    if (!is_registered || assignment == nullptr || assignment->membership.epoch != proof.epoch ||
+        assignment->is_moving() || assignment->has_abandoned_move)
+      return false;
+  }
+  proofs_.erase(found);
+  return true;
+}
+
+}  // namespace vrlog::node
