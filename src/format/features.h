@@ -56,6 +56,7 @@ enum class Feature : std::uint8_t {
   kWalOverflow = 7,         // A WAL can continue in an overflow file.
 
   kDiskReports = 8,           // NodeReport::disks
+  kPairings = 8,              // Pairing, in DurableState and vsr::Heartbeat
   kBatchCrcs = 8,             // A packed producer has the CRCs of its last batches.
   kManyOrigins = 8,           // The replicated OriginTable has as many rows as a primary's copy.
   kVolumePositions = 8,       // NodeReport::volumes and WalWitness::volumes
