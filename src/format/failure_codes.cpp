@@ -24,6 +24,7 @@ constexpr auto kProblemsByPrefix = std::to_array<std::pair<std::string_view, Rep
      ReplicaProblem::kUnusable},
     {kForkPrefix, ReplicaProblem::kForked},
     {"its WAL has lost writes", ReplicaProblem::kLostWrites},
+    {"it cannot vote: ", ReplicaProblem::kAwaitsAttestation},
 });
 
 template <typename Code, std::size_t kSize>

@@ -25,8 +25,11 @@ enum class ReplicaProblem : std::uint8_t {
   kForked,
   // Its WAL has lost writes that no member supplies.
   kLostWrites,
+  // It waits for an absent member, and `vrlog node attest-disk` on its node would end that.
+  kAwaitsAttestation,
 };
-BOOST_DESCRIBE_ENUM(ReplicaProblem, kOther, kNeedsPrimary, kUnusable, kForked, kLostWrites)
+BOOST_DESCRIBE_ENUM(ReplicaProblem, kOther, kNeedsPrimary, kUnusable, kForked, kLostWrites,
+                    kAwaitsAttestation)
 
 }  // namespace vrlog
 

@@ -47,7 +47,8 @@ Integers list_proven_replicas(const DataDirectory& directory) {
   for (const RecoveredShard& shard : directory.shards) {
     for (const RecoveredReplica& replica : shard.replicas) {
       if (has_lasting_proof(replica))
-        replica_list.insert(replica_list.end(), {replica.group.topic.value, replica.group.partition});
+        replica_list.insert(replica_list.end(),
+                            {replica.group.topic.value, replica.group.partition});
     }
   }
   return replica_list;
@@ -89,12 +90,11 @@ Result<std::size_t> save_witness(io::Disk& disk, const DirectoryOptions& options
 void read_saved_witness(io::Disk& disk, std::span<DataDirectory> directories) {
   for (DataDirectory& directory : directories) {
     if (directory.is_empty || directory.has_proof()) continue;
-    Integers content =
-        read_file(disk, fmt::format("{}/{}", directory.options.path, kFileName))
-            .and_then([](const Buffer& bytes) {
-              return format::decode_value<Integers>(bytes, format::kFormat1);
-            })
-            .value_or(Integers());
+    Integers content = read_file(disk, fmt::format("{}/{}", directory.options.path, kFileName))
+                           .and_then([](const Buffer& bytes) {
+                             return format::decode_value<Integers>(bytes, format::kFormat1);
+                           })
+                           .value_or(Integers());
     if (content.size() % 2 == 0) continue;
     const std::uint64_t checksum = content.back();
     content.pop_back();

@@ -65,6 +65,7 @@ void Replica::prove_freshness() {
     return;
   }
   if (is_member()) is_attested_ = false;
+  if (is_covered_by_partner()) hit_probe<"vsr.proven_by_partner">();
   if (!needs_freshness_proof() || is_member() || is_view_confirmed()) recovery_.mark_fresh();
 }
 

@@ -110,8 +110,8 @@ bool Replica::works_in_view_with(const Peer& peer) const {
 // Returns the member with which this replica could pair now, or null.
 const Peer* Replica::find_pairing_candidate() const {
   if (!absence_start_time_ || !allows_pairing() || current_.blocking_op > commit_) return nullptr;
-  const auto found = std::ranges::find_if(
-      peers_, [this](const Peer& peer) { return works_in_view_with(peer); });
+  const auto found =
+      std::ranges::find_if(peers_, [this](const Peer& peer) { return works_in_view_with(peer); });
   return found == peers_.end() ? nullptr : &*found;
 }
 
@@ -175,8 +175,8 @@ void Replica::continue_pairing() {
   if (partner == nullptr || !partner->echoes_nonce()) return;
   const Pairing& other = partner->heartbeat.pairing;
   // A durable record never returns to an earlier phase, unless it is restored and so not fresh.
-  const bool is_released = other.round > pairing_.round ||
-                           (other.round == pairing_.round && other.phase == kReleasing);
+  const bool is_released =
+      other.round > pairing_.round || (other.round == pairing_.round && other.phase == kReleasing);
   if (is_released || !partner->is_member()) return end_pairing();
   // Before its promise, the partner may have committed with the third member.
   const bool holds_commits = get_durable_op() >= partner->heartbeat.commit.op || is_primary();

@@ -6,9 +6,10 @@
 namespace vrlog::vsr {
 namespace {
 
-// format::decode_legacy_problem matches these two.
+// format::decode_legacy_problem matches these.
 constexpr const char* kLearnerWaitReason = "it needs a primary to follow";
 constexpr const char* kLostWritesPrefix = "its WAL has lost writes";
+constexpr const char* kAttestationPrefix = "it cannot vote: ";
 
 }  // namespace
 namespace {
@@ -144,10 +145,11 @@ std::string Replica::describe_wait(ReplicaProblem& problem) const {
   }
   if (is_disk_stalled()) return "a disk write has not completed";
   if (awaits_partner()) {
+    problem = ReplicaProblem::kAwaitsAttestation;
     return fmt::format(
-        "while a member was absent, it promised to form no majority without node {}: it needs that "
-        "node, or `vrlog node attest-disk {}`",
-        pairing_.partner, identity_.node);
+        "{}while a member was absent, it promised to form no majority without node {}: it needs "
+        "that node, or `vrlog node attest-disk {}`",
+        kAttestationPrefix, pairing_.partner, identity_.node);
   }
   // The log of a failed primary is no longer needed: the replica then waits for the next view.
   if (has_holes() || (!suspects_primary() && list_unproven_nodes().empty())) {
@@ -185,11 +187,12 @@ std::string Replica::describe_wait(ReplicaProblem& problem) const {
     return kLearnerWaitReason;
   }
   if (const std::vector<NodeId> nodes = list_unproven_nodes(); !nodes.empty()) {
+    const bool is_unproven = std::ranges::count(nodes, identity_.node) > 0;
+    if (is_unproven) problem = ReplicaProblem::kAwaitsAttestation;
     return fmt::format(
-        "the disks of nodes [{}] may be old copies: it needs one more intact member, or `vrlog "
-        "node "
-        "attest-disk` if they were not restored",
-        fmt::join(nodes, ", "));
+        "{}the disks of nodes [{}] may be old copies: it needs one more intact member, or `vrlog "
+        "node attest-disk {}` if they were not restored",
+        is_unproven ? kAttestationPrefix : "", fmt::join(nodes, ", "), fmt::join(nodes, " "));
   }
   if (const std::vector<NodeId> nodes = list_unobserved_voters(peers_, membership_);
       !nodes.empty()) {

@@ -12,12 +12,11 @@ bool is_serving(FaultCluster& cluster) {
   return cluster.try_append(1, "later").has_value();
 }
 
-TEST(RebootBesideAbsentMember, NeedsNoAttestation) {
+TEST(RebootBesideAbsentMember, NeedsNoAttestationInTheFirstMinute) {
   FaultCluster cluster;
   cluster.kill_nodes({3});
   cluster.wait_for_status(1, {{"live_node_count", 2}});
   cluster.append_value(1, "value");
-  cluster.stop_nodes({2});
   cluster.power_off_nodes({2});
   cluster.start_nodes({2});
   const bool has_resumed = is_serving(cluster);

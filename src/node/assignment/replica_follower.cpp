@@ -98,9 +98,8 @@ void ReplicaFollower::supply_freshness_evidence(replica::HostedReplica& replica)
       .version = node != nullptr ? node->registration_version.value : 0,
       .is_current = node != nullptr && owner_.is_process_registered()};
   if (registration == protocol.get_registration()) return;
-  replica.send_event([&](vsr::Replica& target, MonotonicTime now) {
-    target.set_registration(registration, now);
-  });
+  replica.send_event(
+      [&](vsr::Replica& target, MonotonicTime now) { target.set_registration(registration, now); });
 }
 
 void ReplicaFollower::run_periodic_tasks(replica::HostedReplica& replica) {

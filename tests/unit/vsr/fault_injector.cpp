@@ -69,6 +69,14 @@ void FaultInjector::run_round(DiskFaultProfile profile) {
   profile_ = profile;
   is_injecting_ = true;
   plan_round();
+  if (group_.supports_pairings() && group_.find_leader() != NodeId{}) {
+    group_.get_node(group_.find_leader()).call_replica([](Replica& replica, MonotonicTime now) {
+      (void)replica.propose_format(kPairingVersion, now);
+    });
+    group_.run_for(100ms);
+    group_.isolate_node(draw_nodes(1).front());
+    group_.run_for(group_.draw_duration(500ms, 1500ms));
+  }
   generate_load(++load_generation_);
   // Most protocol states last only for one write, so some faults are timed by the writes.
   const int write_fault_percent = group_.draw_element({0, 5, 20, 40});
@@ -167,7 +175,8 @@ void FaultInjector::perform_operation(NodeId id) {
     if (group_.draw_percent(60)) {
       replica.start_handover(id, now);
     } else {
-      (void)replica.propose_format(FormatVersion(1 + group_.draw_integer(2)), now);
+      const FormatVersion highest = group_.options.replica.readable_versions.max;
+      (void)replica.propose_format(highest - 1 + group_.draw_integer(2), now);
     }
   });
 }
@@ -179,6 +188,7 @@ void FaultInjector::crash_node(NodeId id) {
   } else {
     node.crash_process(/*keeps_witness=*/!has_reboots_);
   }
+  if (group_.supports_pairings() && group_.draw_percent(20)) ++group_.registration_versions[id];
   if (node.get_disk() && group_.draw_percent(70)) damage_disk(id, node.get_disk());
   group_.schedule_event(group_.get_time() + group_.draw_duration(200us, 1500ms),
                         [&node] { node.start_process(); });
@@ -264,9 +274,12 @@ bool FaultInjector::has_intact_majority() const {
   return profile_ == DiskFaultProfile::kNone || profile_ == DiskFaultProfile::kMinority;
 }
 
-// The operator acts only where a machine has rebooted, no disk is old, and the status asks for it.
+// The operator acts only where a machine has rebooted or a pairing can exist, no disk is old, and
+// the status asks for it.
 void FaultInjector::attest_waiting_disks(std::uint64_t generation) {
-  if (generation != load_generation_ || !has_reboots_ || !has_intact_majority()) return;
+  if (generation != load_generation_ || !(has_reboots_ || group_.supports_pairings()) ||
+      !has_intact_majority())
+    return;
   for (SimulatedNode& node : group_.nodes) {
     const Replica* replica = node.get_replica();
     if (replica != nullptr && replica->get_status().awaits_freshness) node.attest_disk();

@@ -7,6 +7,7 @@
 namespace vrlog::vsr {
 
 inline constexpr GroupId kTestGroup{.topic = kFirstUserTopic, .partition = 7};
+inline constexpr FormatVersion kPairingVersion = get_first_version(Feature::kPairings);
 
 struct GroupOptions {
   std::uint64_t seed = 1;
@@ -56,12 +57,20 @@ class SimulatedGroup : public Scheduler {
 
   void set_current_node(NodeId id) { current_node_ = id; }
   void suspend_trimming(MonotonicTime end_time) { trim_time_ = std::max(trim_time_, end_time); }
+  bool supports_pairings() const {
+    return options.replica.readable_versions.max == kPairingVersion;
+  }
   bool is_transferring() const { return get_time() < trim_time_; }
 
   GroupOptions options;
   format::Membership reported_membership;
   std::vector<NodeId> target_nodes;
   bool allows_new_incarnations = true;
+  // The part of the control group's metadata that a pairing depends on.
+  FormatVersion target_version = kPairingVersion;
+  std::map<NodeId, std::uint64_t> registration_versions;
+  // No node has any registration, its own included.
+  bool has_outdated_metadata = false;
   SafetyChecker checker;
   std::deque<SimulatedNode> nodes;
   // Pairs of (sender, receiver) whose frames are lost.

@@ -201,10 +201,12 @@ void SimulatedNode::handle_tick(std::uint64_t tick_index) {
     call_replica([&](Replica& replica, MonotonicTime now) {
       replica.handle_tick(now);
       replica.add_membership_hint(group_.reported_membership, now);
+      if (group_.supports_pairings()) supply_metadata(replica, now);
       if (replica.get_leading_view()) reconcile_membership(replica, now);
       if (!should_send) return;
       replica.collect_heartbeats(now, [&](NodeId node, const Heartbeat& heartbeat) {
-        bundles[node] = *format::parse_frame(format::encode_frame(heartbeat, format::kFormat1));
+        const auto version = group_.supports_pairings() ? kPairingVersion : format::kFormat1;
+        bundles[node] = *format::parse_frame(format::encode_frame(heartbeat, version));
         group_.checker.check_frame(*disk_, boot_id_, bundles[node]);
       });
       is_active_ = !replica.is_quiescent();
@@ -215,6 +217,15 @@ void SimulatedNode::handle_tick(std::uint64_t tick_index) {
   }
   for (const auto& [node, frame] : bundles) group_.send_frame(id_, node, frame, true);
   reconcile_replica();
+}
+
+void SimulatedNode::supply_metadata(Replica& replica, MonotonicTime now) {
+  replica.set_format_policy({.target = group_.target_version});
+  const NodeId node = replica.find_third_member();
+  if (node == NodeId{}) return;
+  const bool is_current = !group_.has_outdated_metadata;
+  replica.set_registration({node, is_current ? group_.registration_versions[node] : 0, is_current},
+                           now);
 }
 
 // Creates, deletes and replaces the replica as a node does from the control group's metadata.

@@ -66,6 +66,7 @@ class SimulatedNode final : private Effects {
   void persist_entries(std::uint64_t total_count);
   void persist_state(const format::DurableState& state);
   void handle_tick(std::uint64_t tick_index);
+  void supply_metadata(Replica& replica, MonotonicTime now);
   void reconcile_replica();
   void reconcile_membership(Replica& replica, MonotonicTime now);
   void replace_disk(std::optional<DiskImage> disk);

@@ -42,8 +42,8 @@ void check_recovery(SimulatedGroup& group, FaultInjector& injector) {
                    "the replicas do not converge");
 }
 
-testing::AssertionResult run_seed(std::uint64_t seed, ColdStartQuorum quorum) {
-  SimulatedGroup group(draw_group_options(seed, quorum));
+testing::AssertionResult run_group(const GroupOptions& options) {
+  SimulatedGroup group(options);
   FaultInjector injector(group);
   try {
     for (int round = 0; round < kRoundCount; ++round) {
@@ -56,15 +56,17 @@ testing::AssertionResult run_seed(std::uint64_t seed, ColdStartQuorum quorum) {
     }
   } catch (const std::logic_error& error) {
     return testing::AssertionFailure()
-           << "seed=" << seed << " is_strict=" << (quorum == ColdStartQuorum::kStrict) << ": "
-           << error.what() << group.describe_replicas();
+           << "seed=" << options.seed
+           << " is_strict=" << (options.replica.cold_start_quorum == ColdStartQuorum::kStrict)
+           << ": " << error.what() << group.describe_replicas();
   }
   return testing::AssertionSuccess();
 }
 
 testing::AssertionResult run_seed(std::uint64_t seed) {
-  const testing::AssertionResult result = run_seed(seed, ColdStartQuorum::kStrict);
-  return result ? run_seed(seed, ColdStartQuorum::kMajority) : result;
+  const testing::AssertionResult result =
+      run_group(draw_group_options(seed, ColdStartQuorum::kStrict));
+  return result ? run_group(draw_group_options(seed, ColdStartQuorum::kMajority)) : result;
 }
 
 TEST(Simulation, StaysSafeAndRecoversUnderRandomFaults) {
@@ -72,6 +74,19 @@ TEST(Simulation, StaysSafeAndRecoversUnderRandomFaults) {
   const std::uint64_t count = read_environment_integer("VRLOG_VSR_SEED_COUNT", kDefaultSeedCount);
   for (std::uint64_t seed = first_seed; seed < first_seed + count; ++seed) {
     ASSERT_TRUE(run_seed(seed));
+  }
+}
+
+TEST(Simulation, StaysSafeAndRecoversWithPairings) {
+  const std::uint64_t first_seed = read_environment_integer("VRLOG_VSR_FIRST_SEED", 1);
+  const std::uint64_t count = read_environment_integer("VRLOG_VSR_SEED_COUNT", kDefaultSeedCount);
+  for (std::uint64_t seed = first_seed; seed < first_seed + count; ++seed) {
+    GroupOptions options = draw_group_options(seed, ColdStartQuorum::kStrict);
+    options.member_count = 3;
+    options.spare_count = seed % 4 == 0 ? 3 : 0;
+    options.replica.readable_versions.max = kPairingVersion;
+    options.replica.pairing_delay = 20ms;
+    ASSERT_TRUE(run_group(options));
   }
 }
 

@@ -1,0 +1,171 @@
+// Bug 413: a machine reboots while another member of three is absent.
+#include "fault_cluster.h"
+#include "node/directory_check.h"
+#include "storage/saved_witness.h"
+
+namespace vrlog::control {
+namespace {
+
+using environment::DiskImage;
+using environment::RestoreLevel;
+
+const FaultClusterOptions kSeparateControlGroup{
+    .node_count = 6, .members = {4, 5, 6}, .rack_count = 3};
+
+bool is_serving(FaultCluster& cluster, int node) {
+  cluster.run_for(10s);
+  return cluster.try_append(node, "later").has_value();
+}
+
+Result<std::size_t> save_witness(FaultCluster& cluster, int index) {
+  TestNode& node = cluster.get_node(index);
+  Result<std::size_t> replica_count =
+      storage::save_witness(node.machine.start_process().get_loop().get_disk(),
+                            {.support = node::make_format_support(node.options.format_versions),
+                             .volatile_memory = node.memory},
+                            node.options.list_data_directories());
+  node.kill_process();
+  return replica_count;
+}
+
+// Returns the disk as the shutdown has left it.
+DiskImage shut_down_machine(FaultCluster& cluster, int index) {
+  cluster.stop_nodes({index});
+  EXPECT_GT(save_witness(cluster, index).value(), 0);
+  cluster.power_off_nodes({index});
+  return cluster.get_files(index).capture_image();
+}
+
+void boot_from_image(FaultCluster& cluster, int index, const DiskImage& image) {
+  cluster.power_off_nodes({index});
+  cluster.get_files(index).restore_image(image, RestoreLevel::kBlock);
+  cluster.start_nodes({index});
+}
+
+TEST(RebootAfterLongAbsence, OfEitherMemberNeedsNoAttestation) {
+  FaultCluster cluster;
+  cluster.kill_nodes({3});
+  cluster.run_for(1min);
+  for (const int node : {2, 1}) {
+    cluster.power_off_nodes({node});
+    cluster.start_nodes({node});
+    ASSERT_TRUE(is_serving(cluster, 1)) << node;
+  }
+  cluster.start_nodes({3});
+  cluster.wait_until_recovered();
+  EXPECT_EQ(cluster.read_values(3), (Values{"later", "later"}));
+}
+
+TEST(RebootAfterLongAbsence, LetsTheAbsentMemberReplaceAFailedOneOnceItHasRegistered) {
+  FaultCluster cluster(kSeparateControlGroup);
+  cluster.kill_nodes({6});
+  cluster.run_for(1min);
+  cluster.append_value(5, "value");
+  cluster.kill_nodes({4});
+  cluster.start_nodes({6});
+  EXPECT_TRUE(is_serving(cluster, 5));
+}
+
+TEST(RebootAfterLongAbsence, AllowsARevertAndAReplacement) {
+  FaultCluster cluster({.node_count = 4});
+  cluster.kill_nodes({3});
+  cluster.run_for(1min);
+  cluster.poll_admin(1, "upgrade.revert", {{"format_version", 7}});
+  cluster.start_nodes({3});
+  cluster.wait_until_recovered();
+  cluster.poll_admin(1, "upgrade.finalize", {});
+  cluster.kill_nodes({3});
+  cluster.run_for(1min);
+  cluster.poll_admin(1, "partition.move",
+                     {{"topic", "events"}, {"partition", 0}, {"nodes", {1, 2, 4}}});
+  cluster.kill_nodes({1});
+  EXPECT_TRUE(is_serving(cluster, 2));
+}
+
+TEST(CleanShutdown, SurvivesTheFailureOfEitherOtherMember) {
+  // After the longer downtime, the other two have paired.
+  for (const Duration downtime : {Duration(5s), Duration(2min)}) {
+    for (const int failed_node : {4, 6}) {
+      FaultCluster cluster(kSeparateControlGroup);
+      shut_down_machine(cluster, 5);
+      cluster.append_value(4, "value");
+      cluster.run_for(downtime);
+      cluster.power_off_nodes({failed_node});
+      cluster.start_nodes({5});
+      ASSERT_TRUE(is_serving(cluster, 5)) << failed_node;
+      EXPECT_EQ(cluster.read_values(5), (Values{"value", "later"}));
+    }
+  }
+}
+
+TEST(CleanShutdown, OfAControlMemberSurvivesTheFailureOfTheOneThatIsNotItsArbiter) {
+  for (const bool is_arbiter_failing : {false, true}) {
+    FaultCluster cluster;
+    const int primary = cluster.call_admin(1, "cluster.status").at("control_primary");
+    const int rebooting_node = (primary % 3) + 1;
+    shut_down_machine(cluster, rebooting_node);
+    cluster.power_off_nodes({is_arbiter_failing ? primary : 6 - primary - rebooting_node});
+    cluster.start_nodes({rebooting_node});
+    EXPECT_EQ(is_serving(cluster, rebooting_node), !is_arbiter_failing);
+  }
+}
+
+// Only nodes 5 and 6 have the record. Node 4 hears of no boot of node 5 but the last.
+class SavedWitness : public testing::Test {
+ protected:
+  void lose_record_on_node_5(const DiskImage& image) {
+    cluster.kill_nodes({4});
+    cluster.start_nodes({5});
+    cluster.append_value(6, "acknowledged");
+    cluster.kill_nodes({6});
+    boot_from_image(cluster, 5, image);
+    cluster.start_nodes({4});
+    EXPECT_FALSE(is_serving(cluster, 4));
+    cluster.start_nodes({6});
+    cluster.wait_until_recovered();
+    EXPECT_EQ(cluster.read_values(4).at(0), "acknowledged");
+  }
+
+  FaultCluster cluster{kSeparateControlGroup};
+};
+
+TEST_F(SavedWitness, ProvesOnlyOneBoot) { lose_record_on_node_5(shut_down_machine(cluster, 5)); }
+
+TEST_F(SavedWitness, LeavesNoProofInMemory) {
+  cluster.stop_nodes({5});
+  ASSERT_EQ(save_witness(cluster, 5).value(), 1);
+  EXPECT_EQ(save_witness(cluster, 5).value(), 1);
+  cluster.kill_nodes({4});
+  cluster.cut_links({5}, {1, 2, 3});
+  cluster.start_nodes({5});
+  EXPECT_FALSE(is_serving(cluster, 6));
+  cluster.heal_links();
+  EXPECT_TRUE(is_serving(cluster, 6));
+}
+
+TEST_F(SavedWitness, IsVoidAfterAnyBoot) {
+  shut_down_machine(cluster, 5);
+  cluster.start_nodes({5});
+  cluster.wait_until_recovered();
+  cluster.power_off_nodes({4, 5});
+  EXPECT_EQ(save_witness(cluster, 5).value(), 0);
+  cluster.start_nodes({5});
+  EXPECT_FALSE(is_serving(cluster, 6));
+}
+
+TEST(PowerLossWithDeadMachine, StatusNamesEveryNodeToAttest) {
+  for (const FaultClusterOptions& options : {FaultClusterOptions{}, kSeparateControlGroup}) {
+    FaultCluster cluster(options);
+    const NodeIds survivors(options.members.begin(), options.members.begin() + 2);
+    cluster.power_off_nodes(options.members);
+    cluster.start_nodes(survivors);
+    ASSERT_FALSE(is_serving(cluster, survivors[0]));
+    const Json nodes = cluster.call_admin(survivors[0], "cluster.status").at("nodes_to_attest");
+    EXPECT_EQ(nodes, Json(survivors));
+    cluster.call_admin(survivors[0], "node.attest_disk", {{"node_ids", nodes}});
+    EXPECT_TRUE(is_serving(cluster, survivors[0]));
+  }
+}
+
+}  // namespace
+}  // namespace vrlog::control
