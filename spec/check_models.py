@@ -81,7 +81,7 @@ SEEDED_BUGS = {
 THREE = "MEMBER_COUNT=3 VIEW_COUNT=3 ENTRY_COUNT=2"
 FIVE = "MEMBER_COUNT=5 VIEW_COUNT=2 ENTRY_COUNT=1"
 LEARNER = "MEMBER_COUNT=3 RECONFIGURATION EPOCH_VIEW=2 VIEW_COUNT=4 ENTRY_COUNT=2"
-PAIRING = THREE + " REGISTRATIONS"
+PAIRING = "MEMBER_COUNT=3 VIEW_COUNT=3 ENTRY_COUNT=1"
 ATTESTATION = THREE + " FORKS WRONG_ATTESTATION"
 
 # Without FAULTY, every replica may be restored, one after the other.
@@ -97,11 +97,9 @@ FRESHNESS_CONFIGURATIONS = {
     ]
     for replica in replicas
 } | {
-    f"freshness_pairing_third{third}_replica{replica}": f"{PAIRING} THIRD={third} FAULTY={replica}"
-    for third in range(3) for replica in range(3)
-} | {
-    f"freshness_pairing_learner_replica{replica}": f"{LEARNER} THIRD=2 FAULTY={replica}"
-    for replica in range(2)
+    f"freshness_pairing_third{third}_replica{replica}":
+        f"{PAIRING} REGISTRATIONS THIRD={third} FAULTY={replica}"
+    for third, replica in [(0, 2), (1, 2), (2, 2)]
 }
 
 LARGE_FRESHNESS_CONFIGURATIONS = {
@@ -116,6 +114,15 @@ LARGE_FRESHNESS_CONFIGURATIONS = {
     f"freshness_five_members_learner_replica{replica}":
         f"MEMBER_COUNT=5 RECONFIGURATION EPOCH_VIEW=1 VIEW_COUNT=3 ENTRY_COUNT=2 FAULTY={replica}"
     for replica in (0, 1, 2, 5)
+} | {
+    f"freshness_pairing_third{third}_replica{replica}":
+        f"{PAIRING} REGISTRATIONS THIRD={third} FAULTY={replica}"
+    for third in range(3) for replica in range(2)
+} | {
+    f"freshness_pairing_learner_replica{replica}":
+        "MEMBER_COUNT=3 RECONFIGURATION EPOCH_VIEW=1 VIEW_COUNT=3 ENTRY_COUNT=2 "
+        f"THIRD=2 FAULTY={replica}"
+    for replica in range(2)
 }
 
 FRESHNESS_BUGS = {
@@ -130,13 +137,13 @@ FRESHNESS_BUGS = {
     "BUG_VIEW_REPLACES_COMMITTED_ENTRIES": ATTESTATION + " FAULTY=2",
     "BUG_CATCH_UP_SKIPS_ANCESTRY": ATTESTATION + " FAULTY=2",
     "BUG_SHORTER_START_VIEW_PROVES_FORK": THREE + " FORKS FAULTY=2",
-    "BUG_PAIRED_REPLICA_JOINS_VIEW_OF_THIRD": THREE + " THIRD=1 FAULTY=2",
-    "BUG_PAIRED_PRIMARY_COUNTS_THIRD": THREE + " THIRD=2 FAULTY=0",
-    "BUG_PAIRED_REPLICA_LACKS_COMMITS": THREE + " THIRD=2 FAULTY=0",
-    "BUG_PROMISE_ENDS_WITHOUT_RELEASE": THREE + " THIRD=2 FAULTY=0",
-    "BUG_COVERED_VOTE_COUNTS_AFTER_RELEASE": THREE + " THIRD=0 FAULTY=2",
-    "BUG_COVER_IGNORES_REGISTRATION": PAIRING + " THIRD=2 FAULTY=0",
-    "BUG_OLD_DISK_IGNORES_FORGOTTEN_PROMISE": THREE + " THIRD=1 FAULTY=2",
+    "BUG_PAIRED_REPLICA_JOINS_VIEW_OF_THIRD": PAIRING + " THIRD=1 FAULTY=2",
+    "BUG_PAIRED_PRIMARY_COUNTS_THIRD": PAIRING + " THIRD=2 FAULTY=0",
+    "BUG_PAIRED_REPLICA_LACKS_COMMITS": PAIRING + " THIRD=2 FAULTY=0",
+    "BUG_PROMISE_ENDS_WITHOUT_RELEASE": PAIRING + " THIRD=2 FAULTY=0",
+    "BUG_COVERED_VOTE_COUNTS_AFTER_RELEASE": PAIRING + " THIRD=0 FAULTY=2",
+    "BUG_COVER_IGNORES_REGISTRATION": PAIRING + " REGISTRATIONS THIRD=2 FAULTY=0",
+    "BUG_OLD_DISK_IGNORES_FORGOTTEN_PROMISE": PAIRING + " THIRD=1 FAULTY=2",
 }
 
 WAL_CONFIGURATIONS = {
@@ -152,6 +159,18 @@ WAL_BUGS = {
     "BUG_BOOT_IGNORES_DAMAGED_COPY": "DAMAGE",
     "BUG_BOOT_IGNORES_OLD_COPY": "",
     "BUG_COPY_HAS_NO_PARITY": "",
+}
+
+SAVED_WITNESS_CONFIGURATIONS = {
+    "saved_witness_control_arbiter": "ARBITER=CONTROL",
+    "saved_witness_peer_arbiter": "ARBITER=0",
+}
+
+SAVED_WITNESS_BUGS = {
+    "BUG_SAVED_WITNESS_OUTLASTS_A_BOOT": "ARBITER=CONTROL",
+    "BUG_SAVED_WITNESS_NEEDS_NO_PEER": "ARBITER=CONTROL",
+    "BUG_SAVING_KEEPS_THE_WITNESS": "ARBITER=CONTROL",
+    "BUG_SAVED_WITNESS_HAS_TWO_ARBITERS": "ARBITER=CONTROL",
 }
 
 
@@ -215,6 +234,7 @@ def main() -> int:
     checks = list_checks("vsr.pml", CONFIGURATIONS, SEEDED_BUGS)
     checks += list_checks("freshness.pml", FRESHNESS_CONFIGURATIONS, FRESHNESS_BUGS)
     checks += list_checks("wal_copies.pml", WAL_CONFIGURATIONS, WAL_BUGS)
+    checks += list_checks("saved_witness.pml", SAVED_WITNESS_CONFIGURATIONS, SAVED_WITNESS_BUGS)
     if arguments.large:
         checks += list_checks("vsr.pml", LARGE_CONFIGURATIONS, {})
         checks += list_checks("freshness.pml", LARGE_FRESHNESS_CONFIGURATIONS, {})

@@ -15,13 +15,12 @@ SavedProofs::SavedProofs(const storage::RecoveredShard& shard) {
   for (const storage::RecoveredReplica& replica : shard.replicas) {
     if (!replica.has_saved_proof) continue;
     const format::DurableState& state = *replica.state;
-    Proof proof{.identity = state.identity, .epoch = state.membership.epoch};
-    if (replica.group == kControlGroup) {
-      // Of five members, an earlier boot can have become fresh unheard by any one.
-      if (state.membership.members.size() != 3) continue;
-      proof.arbiter = choose_arbiter(state);
-    }
-    proofs_.emplace(replica.group, proof);
+    // Of five members, an earlier boot can have become fresh unheard by any one.
+    if (state.membership.members.size() != 3) continue;
+    proofs_[replica.group] = {
+        .identity = state.identity,
+        .epoch = state.membership.epoch,
+        .arbiter = replica.group == kControlGroup ? choose_arbiter(state) : NodeId{}};
   }
 }
 
@@ -39,11 +38,15 @@ bool SavedProofs::claim_proof(const vsr::Replica& protocol,
   if (proof.arbiter != NodeId{}) {
     if (!protocol.has_report_of_fresh_member(proof.arbiter)) return false;
   } else {
-    // An earlier boot that never registered has been heard by the members of its epoch, which
-    // refuse this one. A node that a move adds need not have heard it.
+    // An earlier boot that never registered has been heard by both other members, which refuse
+    // this one. A node that a move adds need not have heard it.
     const control::Assignment* assignment = metadata.find_assignment(state.group);
+    const auto has_accepted_boot = [&](const format::Member& member) {
+      return protocol.has_report_of_fresh_member(member.node);
+    };
     if (!is_registered || assignment == nullptr || assignment->membership.epoch != proof.epoch ||
-        assignment->is_moving() || assignment->has_abandoned_move)
+        assignment->is_moving() || assignment->has_abandoned_move ||
+        std::ranges::none_of(state.membership.members, has_accepted_boot))
       return false;
   }
   proofs_.erase(found);
