@@ -26,6 +26,7 @@ node::NodeOptions generate_node_options(Profile profile, Random& random) {
   options.digest_interval = choose_value<Duration>(random, {500ms, 60s});
 
   options.replica.boot_wait = choose_value<Duration>(random, {100ms, 2s});
+  if (options.digest_interval < 1s) options.replica.pairing_delay = 200ms;
   options.replica.offset_block_size = choose_value(random, {16, 256, 1 << 20});
   options.replica.max_pipeline_size = choose_value(random, {2 << 10, 8 << 20});
   options.replica.fetch_window_size = choose_value(random, {256, 4 << 10});
