@@ -116,6 +116,11 @@ inline restore_phase(earlier_phase) {
   }
 }
 
+#ifdef RESTORES_NEED_PAIRING
+/* It shortens the search for a counterexample. */
+#define is_restore_explored (phase[partner] == PAIRED)
+#endif
+
 #define end_pairing() phase[_pid] = (has_promised(_pid) -> ENDED : phase[_pid])
 #define forget_cover() has_cover = 0
 /* The partner replaces the heartbeats of the earlier boots. */
@@ -131,4 +136,7 @@ inline restore_phase(earlier_phase) {
 #define end_pairing() skip
 #define forget_cover() skip
 #define forget_promises_at(peer) skip
+#endif
+#ifndef is_restore_explored
+#define is_restore_explored 1
 #endif

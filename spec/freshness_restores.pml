@@ -64,7 +64,8 @@ inline crash_process() {
  * includes every snapshot, also one of a history that an earlier restore abandoned. */
 inline restore_disk(v, log) {
   d_step {
-    may_be_restored(_pid) && (is_old || old_replica == NOBODY) && has_bit(started_views, v);
+    may_be_restored(_pid) && (is_old || old_replica == NOBODY) && has_bit(started_views, v) &&
+      is_restore_explored;
     old_replica = _pid;
     is_unproven = 1;
     own_view = v;

@@ -167,7 +167,8 @@ void Replica::start_pairing() {
 }
 
 void Replica::continue_pairing() {
-  if (!allows_pairing()) release_partner();
+  // The host supplies the target some time after the boot.
+  if (format_policy_.target != FormatVersion{} && !allows_pairing()) release_partner();
   // ColdStartQuorum::kMajority states for good what confirm_freshness states once.
   if (options_.cold_start_quorum == ColdStartQuorum::kMajority || is_promise_outdated())
     return end_pairing();

@@ -1,6 +1,6 @@
 // Bug 413: a machine reboots while another member of three is absent.
 #include "fault_cluster.h"
-#include "node/directory_check.h"
+#include "node/schemas.h"
 #include "storage/saved_witness.h"
 
 namespace vrlog::control {
