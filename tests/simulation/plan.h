@@ -29,6 +29,8 @@ struct Plan {
   std::uint64_t segment_size = 0;
   // 0 retains everything.
   std::uint64_t retention_size = 0;
+  // The records have keys, and the topic is compacted. It needs the newest format.
+  bool is_compacted = false;
   Duration append_interval{};
   // Each producer slows down after this many batches, which bounds the cost of a seed.
   std::uint32_t fast_batch_count = 0;
@@ -38,6 +40,8 @@ struct Plan {
   Duration max_fault_interval{};
   environment::NetworkOptions network;
   bool changes_shard_counts = false;
+  // The clients send only at random moments, between which the groups become idle.
+  bool has_idle_phases = false;
   // What all nodes have in common.
   node::NodeOptions node;
 
