@@ -1,5 +1,7 @@
 #include "cli/cluster_status.h"
 
+#include <fmt/ranges.h>
+
 #include "cli/admin_command.h"
 #include "cli/roll_command.h"
 
@@ -125,6 +127,13 @@ void print_cluster_status(const Json& status) {
   print_builds(status.at("nodes"));
   print_nodes(status.at("nodes"));
   print_unhealthy_groups(status);
+  if (const auto nodes = status.value("nodes_to_attest", std::vector<std::uint32_t>());
+      !nodes.empty()) {
+    fmt::print(
+        "Groups wait for an absent member. Start it, or, if none of these disks was restored or "
+        "cloned, run this with the same --admin:\n  vrlog node attest-disk {}\n",
+        fmt::join(nodes, " "));
+  }
 }
 
 }  // namespace vrlog::cli

@@ -168,6 +168,19 @@ void add_node_status(const ClusterView& view, Json& status, std::vector<std::str
   status["nodes"] = std::move(nodes);
 }
 
+// Returns the nodes of the one `vrlog node attest-disk` that ends every such wait of groups.
+std::set<NodeId> list_nodes_to_attest(const ClusterView& view, const auto& groups) {
+  std::set<NodeId> nodes;
+  for (const auto& [health, group] : groups) {
+    for (const NodeId node : view.get_metadata().find_assignment(group)->list_member_nodes()) {
+      if (!view.is_down(node) &&
+          view.get_problem_code(node, group) == ReplicaProblem::kAwaitsAttestation)
+        nodes.insert(node);
+    }
+  }
+  return nodes;
+}
+
 void add_group_status(const ClusterView& view, std::size_t max_groups, Json& status,
                       std::vector<std::string>& blockers) {
   std::multimap<Health, GroupId, std::greater<>> unhealthy_groups;
@@ -200,6 +213,7 @@ void add_group_status(const ClusterView& view, std::size_t max_groups, Json& sta
   status["group_count"] = group_count;
   status["unhealthy_group_count"] = unhealthy_groups.size();
   status["unavailable_group_count"] = unhealthy_groups.count(Health::kUnavailable);
+  status["nodes_to_attest"] = list_nodes_to_attest(view, unhealthy_groups);
   status["moving_group_count"] = moving_count;
   status["unhealthy_groups"] = std::move(groups);
 }
