@@ -113,6 +113,13 @@ void ReplicaFollower::run_periodic_tasks(replica::HostedReplica& replica) {
   owner_.check_producer_table(replica);
 }
 
+Duration ReplicaFollower::get_idle_duration() const {
+  if (!reconciler_) return Duration::max();
+  const vsr::Replica& protocol = owner_.replicas_.find_replica(group_)->get_protocol();
+  return std::min(reconciler_->get_idle_duration(),
+                  protocol.get_pairing_delay(get_context().loop.get_monotonic_time()));
+}
+
 bool ReplicaFollower::prepare_leading(replica::HostedReplica& replica) {
   if (group_.topic != kConsumerGroupTopic) return true;
   return owner_.deletion_surveys_

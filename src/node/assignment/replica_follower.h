@@ -22,9 +22,7 @@ class ReplicaFollower final : public replica::GroupFollower {
   bool has_running_timer() const override {
     return reconciler_ && reconciler_->has_running_timer();
   }
-  Duration get_idle_duration() const override {
-    return reconciler_ ? reconciler_->get_idle_duration() : Duration::max();
-  }
+  Duration get_idle_duration() const override;
   void report_group(const replica::HostedReplica& replica) override;
   void release_replica() override;
 
