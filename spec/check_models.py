@@ -83,6 +83,7 @@ FIVE = "MEMBER_COUNT=5 VIEW_COUNT=2 ENTRY_COUNT=1"
 LEARNER = "MEMBER_COUNT=3 RECONFIGURATION EPOCH_VIEW=2 VIEW_COUNT=4 ENTRY_COUNT=2"
 PAIRING = "MEMBER_COUNT=3 VIEW_COUNT=3 ENTRY_COUNT=1"
 PAIRED = PAIRING + " RESTORES_NEED_PAIRING"
+FIRST_PAIRING = "MEMBER_COUNT=3 VIEW_COUNT=2 ENTRY_COUNT=1 THIRD=2 FAULTY=0"
 ATTESTATION = THREE + " FORKS WRONG_ATTESTATION"
 
 # Without FAULTY, every replica may be restored, one after the other.
@@ -101,6 +102,11 @@ FRESHNESS_CONFIGURATIONS = {
     f"freshness_pairing_third{third}_replica{replica}":
         f"{PAIRING} REGISTRATIONS THIRD={third} FAULTY={replica}"
     for third, replica in [(0, 2), (2, 2)]
+} | {
+    # A third view exceeds the memory limit.
+    f"freshness_pairing_two_views_replica{replica}":
+        f"MEMBER_COUNT=3 VIEW_COUNT=2 ENTRY_COUNT=1 REGISTRATIONS THIRD=2 FAULTY={replica}"
+    for replica in range(2)
 }
 
 LARGE_FRESHNESS_CONFIGURATIONS = {
@@ -118,7 +124,7 @@ LARGE_FRESHNESS_CONFIGURATIONS = {
 } | {
     f"freshness_pairing_third{third}_replica{replica}":
         f"{PAIRING} REGISTRATIONS THIRD={third} FAULTY={replica}"
-    for third, replica in [(0, 0), (0, 1), (1, 0), (1, 1), (1, 2), (2, 0), (2, 1)]
+    for third, replica in [(0, 0), (0, 1), (1, 0), (1, 1), (1, 2)]
 } | {
     f"freshness_pairing_learner_replica{replica}":
         "MEMBER_COUNT=3 RECONFIGURATION EPOCH_VIEW=1 VIEW_COUNT=3 ENTRY_COUNT=2 "
@@ -139,8 +145,8 @@ FRESHNESS_BUGS = {
     "BUG_CATCH_UP_SKIPS_ANCESTRY": ATTESTATION + " FAULTY=2",
     "BUG_SHORTER_START_VIEW_PROVES_FORK": THREE + " FORKS FAULTY=2",
     "BUG_PAIRED_REPLICA_JOINS_VIEW_OF_THIRD": PAIRED + " THIRD=1 FAULTY=2",
-    "BUG_PAIRED_PRIMARY_COUNTS_THIRD": PAIRED + " THIRD=2 FAULTY=0",
-    "BUG_PAIRED_REPLICA_LACKS_COMMITS": PAIRED + " THIRD=2 FAULTY=0",
+    "BUG_PAIRED_PRIMARY_COUNTS_THIRD": FIRST_PAIRING,
+    "BUG_PAIRED_REPLICA_LACKS_COMMITS": FIRST_PAIRING,
     "BUG_PROMISE_ENDS_WITHOUT_RELEASE": PAIRED + " THIRD=2 FAULTY=0",
     "BUG_COVERED_VOTE_COUNTS_AFTER_RELEASE": PAIRED + " THIRD=0 FAULTY=2",
     "BUG_COVER_IGNORES_REGISTRATION": PAIRED + " REGISTRATIONS THIRD=2 FAULTY=0",

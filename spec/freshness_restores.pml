@@ -71,6 +71,10 @@ inline restore_disk(v, log) {
     own_view = v;
     log_view[_pid] = v;
     entries[_pid] = log;
+    if
+    :: get_epoch(v) -> end_pairing()
+    :: else
+    fi;
 #ifdef FORKS
     commit[_pid] = 0;
 #endif

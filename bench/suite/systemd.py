@@ -6,8 +6,8 @@ from harness.commands import SOURCE_DIRECTORY
 from suite.processes import capture_output
 
 # These name the package's user and paths, or would hide the checkout from the service.
-OMITTED_KEYS = {"ExecStart", "User", "StateDirectory", "StateDirectoryMode", "ProtectHome",
-                "PrivateTmp"}
+OMITTED_KEYS = {"ExecStart", "ExecStopPost", "User", "StateDirectory", "StateDirectoryMode",
+                "ProtectHome", "PrivateTmp"}
 
 
 def start_service(node_directory: Path) -> None:

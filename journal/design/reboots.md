@@ -61,3 +61,6 @@ Only the operator or the service manager knows that a reboot follows, so this is
 
 The two rules are modelled separately, and their combination is only tested. The override by `attest-disk` is not modelled; it is a [limit](../../docs/guarantees.md#limits).
 
+Seven of the nine choices of the absent and the restored member were searched to the end with three views. With member 2 absent and one of the others restored,
+the search reached its 4 GiB at 34.7 M states without an error, so those two are checked with two views. In 500 seeds of the whole-node simulator, half of which pair
+after 200 ms, 13 paired and one proved a replica by its partner. The protocol simulator therefore has a campaign of its own, `StaysSafeAndRecoversWithPairings`.
