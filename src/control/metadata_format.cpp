@@ -1,6 +1,7 @@
 #include "control/metadata_format.h"
 
 #include "base/user_names.h"
+#include "control/partition_limits.h"
 #include "format/encoder.h"
 #include "format/entry_limits.h"
 #include "format/features.h"
@@ -27,6 +28,11 @@ void clear_newer_fields(MetadataDelta& snapshot, FormatVersion version) {
 }
 
 std::string find_topic_revert_blocker(const Topic& topic, FormatVersion version) {
+  if (!has_feature(version, Feature::kPartitionLimits) &&
+      topic.partitions.size() > kLegacyPartitionLimits.max_topic_count) {
+    return fmt::format("topic {:?} with more than {} partitions; delete and purge it", topic.name,
+                       kLegacyPartitionLimits.max_topic_count);
+  }
   if (const std::optional<std::string> name = find_compaction_setting(topic.settings);
       name && !has_feature(version, Feature::kCompaction)) {
     return fmt::format("{} of topic {:?}; {}", *name, topic.name,
@@ -44,6 +50,14 @@ std::string find_metadata_revert_blocker(const ClusterMetadata& metadata, Format
   if (const auto& roll = metadata.roll.fleet_roll;
       roll && roll->is_active() && !has_feature(version, Feature::kFleetRolls))
     return fmt::format("the roll to release {:?}; wait for its end, or abort it", roll->release);
+  std::size_t partition_count = 0;
+  for (const auto& [id, topic] : metadata.topics)
+    partition_count += topic->is_internal() ? 0 : topic->partitions.size();
+  if (!has_feature(version, Feature::kPartitionLimits) &&
+      partition_count > kLegacyPartitionLimits.max_cluster_count) {
+    return fmt::format("{} partitions; delete and purge topics until at most {} remain",
+                       partition_count, kLegacyPartitionLimits.max_cluster_count);
+  }
   if (metadata.quotas && !has_feature(version, Feature::kQuotas))
     return "client quotas; delete those that `vrlog quota list` shows";
   for (const auto& [name, user] : metadata.users) {
@@ -56,6 +70,8 @@ std::string find_metadata_revert_blocker(const ClusterMetadata& metadata, Format
         std::ranges::any_of(user->grants, &Grant::is_exact))
       return fmt::format("a right of user {:?} on an exact name; revoke it", name);
     for (const Grant& grant : user->grants) {
+      if (version < get_first_version(grant.resource))
+        return fmt::format("a right of user {:?} on transactional IDs; revoke it", name);
       if (version < get_first_version(grant.right))
         return fmt::format("the right describe or create of user {:?}; revoke it", name);
     }

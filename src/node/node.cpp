@@ -26,6 +26,7 @@
 #include "node/preflight_peers.h"
 #include "node/problem_monitor.h"
 #include "node/record_operations.h"
+#include "node/replica_scan.h"
 #include "node/restore_confirmation.h"
 #include "node/salvage_operations.h"
 #include "node/schemas.h"
@@ -138,8 +139,10 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
                              [this] { publish_draining(); });
     readiness_.emplace(shards_, *problem_monitor_);
     client_migration_.emplace(options_, identity_.process_id, all_shards_);
-    health_monitor_.emplace(options_, identity_.process_id, all_shards_, *agent_,
-                            [this] { publish_draining(); });
+    health_monitor_.emplace(
+        options_, identity_.process_id, all_shards_, *agent_,
+        StoredSlowState(environment_.get_volatile_memory(), directory.options.path),
+        [this] { publish_draining(); });
     first_shard.set_health_monitor(*health_monitor_);
     load_survey_.emplace(options_, all_shards_, *agent_, load_);
     distributor_.emplace(options_, all_shards_, environment_.get_loop_pool(),
@@ -210,18 +213,19 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   }
 
   void collect_statistics(Function<void(NodeStatistics)> on_done) override {
-    all_shards_.query_all(std::mem_fn(&Shard::list_statistics),
-                          [this, on_done = std::move(on_done)](auto parts_by_shard) mutable {
-                            std::vector<ShardStatistics> shards;
-                            for (auto& parts : parts_by_shard)
-                              std::ranges::move(parts, std::back_inserter(shards));
-                            on_done({.shards = std::move(shards),
-                                     .volumes = volumes_.list_statuses(),
-                                     .agent = agent_->get_statistics(),
-                                     .metadata = agent_->get_metadata(),
-                                     .control_primary = agent_->get_control_primary(),
-                                     .problems = problem_monitor_->get_problems()});
-                          });
+    all_shards_.collect_from_all<std::vector<ShardStatistics>>(
+        &collect_shard_statistics,
+        [this, on_done = std::move(on_done)](auto parts_by_shard) mutable {
+          std::vector<ShardStatistics> shards;
+          for (auto& parts : parts_by_shard) std::ranges::move(parts, std::back_inserter(shards));
+          on_done({.shards = std::move(shards),
+                   .volumes = volumes_.list_statuses(),
+                   .agent = agent_->get_statistics(),
+                   .metadata = agent_->get_metadata(),
+                   .control_primary = agent_->get_control_primary(),
+                   .problems = problem_monitor_->get_problems(),
+                   .iteration_durations = distributor_->sum_iteration_durations()});
+        });
   }
 
   void collect_usage(Function<void(NodeUsage)> on_done) override {
@@ -276,6 +280,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     auto release = [this, on_released = std::move(on_released)](const Result<>& /*saved*/) mutable {
       agent_->stop_reporting();
       is_releasing_ = true;
+      health_monitor_->release_stored_state();
       all_shards_.run_on_all(std::mem_fn(&Shard::release_storage),
                              [this, on_released = std::move(on_released)]() mutable {
                                levels_.reset();
@@ -400,7 +405,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
 
   void open_request_lanes(std::vector<NodeId> nodes, Task on_done) override {
     auto connect_shard = [nodes = std::move(nodes)](Shard& shard, Task on_shard_done) {
-      shard.get_router().get_liveness_checker().check_nodes(nodes, std::move(on_shard_done));
+      shard.get_router().get_liveness_checker().open_lanes(
+          nodes, shard.get_options().replica.failure_timeout, std::move(on_shard_done));
     };
     loop_.post_task([this, connect_shard, on_done = std::move(on_done)]() mutable {
       all_shards_.run_on_all(connect_shard, std::move(on_done));

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "node/pending_work.h"
+#include "node/replica_scan.h"
 
 namespace vrlog::node {
 namespace {
@@ -56,17 +57,21 @@ nlohmann::json describe_disks(const std::vector<replica::VolumeStatus>& volumes)
   return disks;
 }
 
-ShardStatus make_shard_status(Shard& shard, const NodeOptions& options) {
-  ShardStatus status{.pending_work = find_pending_shard_work(shard, options)};
-  if (shard.get_replicas() == nullptr) return status;
-  shard.get_replicas()->for_each_set([&](const replica::ReplicaSet& set) {
-    set.for_each_replica([&](const replica::HostedReplica& replica) {
-      status.is_voting = status.is_voting || replica.is_voting();
-      status.replicas.push_back(describe_replica(replica, *shard.get_view().metadata));
-      status.replicas.back()["data_directory"] = set.get_volume().get_path();
-    });
-  });
-  return status;
+void collect_shard_status(Shard& shard, Function<void(ShardStatus)> on_done) {
+  // At about 10 us each.
+  constexpr std::size_t kBatchSize = 64;
+  const auto status = std::make_shared<ShardStatus>();
+  scan_replicas(
+      shard, kBatchSize,
+      [&shard, status](const replica::HostedReplica& replica, const replica::ReplicaSet& set) {
+        status->is_voting = status->is_voting || replica.is_voting();
+        status->replicas.push_back(describe_replica(replica, *shard.get_view().metadata));
+        status->replicas.back()["data_directory"] = set.get_volume().get_path();
+      },
+      [&shard, status, on_done = std::move(on_done)](bool /*is_complete*/) mutable {
+        status->pending_work = find_pending_shard_work(shard, shard.get_options());
+        on_done(std::move(*status));
+      });
 }
 
 }  // namespace
@@ -80,22 +85,22 @@ void collect_node_status(const ShardSet& shards, const NodeOptions& options,
                          const control::Agent& agent, const control::NodeReport& report,
                          Readiness readiness, const std::vector<replica::VolumeStatus>& volumes,
                          Function<void(Result<nlohmann::json>)> on_done) {
-  const auto query = [&options](Shard& shard) { return make_shard_status(shard, options); };
-  shards.query_all(query, [&options, &agent, readiness = std::move(readiness),
-                           disks = describe_disks(volumes), version = agent.get_metadata()->version,
-                           node_work = find_pending_node_work(agent, report),
-                           on_done =
-                               std::move(on_done)](std::vector<ShardStatus> statuses) mutable {
-    ShardStatus total{.pending_work = std::move(node_work)};
-    // The shards' results do not cover metadata that has arrived since.
-    if (agent.get_metadata()->version != version)
-      total.pending_work = "new metadata is being applied";
-    for (ShardStatus& status : statuses) {
-      total.is_voting = total.is_voting || status.is_voting;
-      if (total.pending_work.empty()) total.pending_work = status.pending_work;
-      std::ranges::move(status.replicas, std::back_inserter(total.replicas));
-    }
-    on_done(nlohmann::json{{"node_id", options.node_id.value},
+  shards.collect_from_all<ShardStatus>(
+      &collect_shard_status,
+      [&options, &agent, readiness = std::move(readiness), disks = describe_disks(volumes),
+       version = agent.get_metadata()->version, node_work = find_pending_node_work(agent, report),
+       on_done = std::move(on_done)](std::vector<ShardStatus> statuses) mutable {
+        ShardStatus total{.pending_work = std::move(node_work)};
+        // The shards' results do not cover metadata that has arrived since.
+        if (agent.get_metadata()->version != version)
+          total.pending_work = "new metadata is being applied";
+        for (ShardStatus& status : statuses) {
+          total.is_voting = total.is_voting || status.is_voting;
+          if (total.pending_work.empty()) total.pending_work = status.pending_work;
+          std::ranges::move(status.replicas, std::back_inserter(total.replicas));
+        }
+        on_done(
+            nlohmann::json{{"node_id", options.node_id.value},
                            {"cluster_id", fmt::format("{:016x}", agent.get_metadata()->cluster_id)},
                            {"build_version", options.build_version},
                            {"build_id", options.build_id},
@@ -109,8 +114,8 @@ void collect_node_status(const ShardSet& shards, const NodeOptions& options,
                            {"pending_work", total.pending_work},
                            {"is_voting", total.is_voting},
                            {"disks", disks},
-                           {"replicas", total.replicas}});
-  });
+                           {"replicas", std::move(total.replicas)}});
+      });
 }
 
 }  // namespace vrlog::node

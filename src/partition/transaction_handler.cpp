@@ -120,7 +120,7 @@ Status TransactionHandler::execute_update(const TransactionUpdate& update) {
           build_marker(update.producer_id, producer.position.epoch, *decision,
                        std::max(context_.loop.get_wall_time().time_since_epoch(), 0ms).count()));
     }
-    producer.end_transaction(*decision);
+    producer.end_transaction(decision == Decision::kAbort);
     // Applying the marker has the same effect.
     if (has_records && producer.position == update.position) return Status::kOk;
   }

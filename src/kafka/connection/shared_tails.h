@@ -34,6 +34,8 @@ class SharedTails {
                     vsr::ReplyCallback on_reply);
 
  private:
+  using TailKey = std::pair<GroupId, partition::Isolation>;
+
   // The data of one reply to a wait.
   struct Chunk {
     std::uint64_t id = 0;
@@ -69,7 +71,7 @@ class SharedTails {
   };
 
   struct ChunkExpiry {
-    GroupId group;
+    TailKey key;
     std::uint64_t chunk_id = 0;
     std::size_t size = 0;
     MonotonicTime time;
@@ -77,18 +79,18 @@ class SharedTails {
 
   static Buffer read_chunks(const Tail& tail, Offset start_offset, Offset max_end_offset);
 
-  void start_wait(GroupId group, Tail& tail, const partition::FetchRequest& request);
-  void read_ahead(GroupId group, Tail& tail);
-  void handle_wait_reply(GroupId group, const vsr::Reply& reply);
-  bool add_chunk(GroupId group, Tail& tail, const vsr::Reply& reply);
-  void start_query(GroupId group, Tail& tail);
-  void handle_query_reply(GroupId group, std::vector<Query> queries, const vsr::Reply& reply);
+  void start_wait(TailKey key, Tail& tail, const partition::FetchRequest& request);
+  void read_ahead(TailKey key, Tail& tail);
+  void handle_wait_reply(TailKey key, const vsr::Reply& reply);
+  bool add_chunk(TailKey key, Tail& tail, const vsr::Reply& reply);
+  void start_query(TailKey key, Tail& tail);
+  void handle_query_reply(TailKey key, std::vector<Query> queries, const vsr::Reply& reply);
   void expire_chunks();
-  void remove_tail_if_unused(GroupId group, const Tail& tail);
+  void remove_tail_if_unused(TailKey key, const Tail& tail);
 
   io::EventLoop& loop_;
   vsr::RequestRouter& router_;
-  absl::node_hash_map<GroupId, Tail> tails_;
+  absl::node_hash_map<TailKey, Tail> tails_;
   // Of all partitions, oldest first. cached_size_ is the sum of their sizes.
   RingQueue<ChunkExpiry> expiries_;
   std::size_t cached_size_ = 0;

@@ -201,6 +201,8 @@ std::vector<Setting> bind_client_settings(NodeConfig& config) {
        "Each shard's limit on incomplete requests and, separately, on uncommitted appends."},
       {"output_buffer_size", bind_size(kafka.output_budget, kMiB, kTiB),
        "Each shard's limit on responses that clients have not read."},
+      {"enable_transactions", bind_boolean(kafka.allows_transactions),
+       "Whether transactional producers can start on this node."},
       {"authentication_timeout", bind_duration(kafka.authentication_timeout, 100ms),
        "The time that a Kafka connection has to authenticate."},
       {"client_address_ttl", bind_duration(config.client_address_ttl, 0ms, 1h),

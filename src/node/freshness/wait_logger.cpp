@@ -19,7 +19,7 @@ void FreshnessWaitLogger::handle_tick(NodeId local_node, const ShardReplicas& re
   if (now < *next_check_time_) return;
   std::size_t replica_count = 0;
   std::set<NodeId> awaited_nodes;
-  replicas.for_each_replica([&](const replica::HostedReplica& replica) {
+  replicas.for_each_active_replica([&](const replica::HostedReplica& replica) {
     const vsr::Replica& protocol = replica.get_protocol();
     if (protocol.is_fresh() && !protocol.get_durable_state().pairing.has_partner()) return;
     const vsr::ReplicaStatus status = protocol.get_status();
