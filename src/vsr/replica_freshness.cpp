@@ -19,6 +19,12 @@ bool Replica::has_reported_since_boot(NodeId node) const {
   return peer != nullptr && peer->has_reported_view;
 }
 
+bool Replica::has_report_of_fresh_member(NodeId node) const {
+  const Peer* peer = peers_.find_peer(node);
+  return peer != nullptr && peer->is_connected_member() && peer->has_reported_view &&
+         peer->is_fresh();
+}
+
 // Counts the other members that have told this replica their view since it booted.
 std::size_t Replica::count_reported_members() const {
   return peers_.count_stopped_members(membership_) + peers_.count_peers([](const Peer& peer) {
@@ -31,10 +37,11 @@ bool Replica::has_all_reports() const {
 }
 
 // If true, no later view had started when this replica booted: the members that have reported
-// intersect every majority, even one that included this replica.
+// intersect every majority that can have formed, even one that included this replica.
 bool Replica::is_view_confirmed() const {
   return view_ >= recovery_.get_view_floor() &&
-         (count_reported_members() >= membership_.get_majority_size() || has_all_reports());
+         (count_reported_members() >= membership_.get_majority_size() || has_all_reports() ||
+          is_covered_by_partner());
 }
 
 // If true, every member rejects the votes of this replica's earlier boots, and none had reached
@@ -58,6 +65,7 @@ void Replica::prove_freshness() {
     return;
   }
   if (is_member()) is_attested_ = false;
+  if (is_covered_by_partner()) hit_probe<"vsr.proven_by_partner">();
   if (!needs_freshness_proof() || is_member() || is_view_confirmed()) recovery_.mark_fresh();
 }
 
@@ -77,17 +85,23 @@ VoteScope Replica::get_vote_scope() const {
     const bool has_waited = now_.time_since_epoch() >= options_.boot_wait;
     return is_fresh() || has_waited ? VoteScope::kMajority : VoteScope::kAllMembers;
   }
+  if (is_covered_by_partner()) return VoteScope::kMajority;
   const bool sends_vote = log_view_ < view_ && !is_view_primary();
   return is_fresh() && (!sends_vote || is_vote_observed()) ? VoteScope::kMajority
                                                            : VoteScope::kStrictQuorum;
 }
 
-void Replica::confirm_freshness(MonotonicTime now) {
-  if (!recovery_.is_unproven()) return;
+void Replica::accept_freshness_proof(MonotonicTime now) {
   advance_clock(now);
-  is_attested_ = true;
   recovery_.mark_fresh();
   advance_protocol();
+}
+
+void Replica::confirm_freshness(MonotonicTime now) {
+  if (!recovery_.is_unproven() && !awaits_partner()) return;
+  if (awaits_partner()) end_pairing();
+  is_attested_ |= recovery_.is_unproven();
+  accept_freshness_proof(now);
 }
 
 // If head ends the epoch, an old disk may have acted in the next one, with only the members of that
