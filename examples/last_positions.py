@@ -16,7 +16,7 @@ if TOPIC not in admin.list_topics().topics:
     topic = NewTopic(TOPIC, 1, config={"cleanup.policy": "compact"})
     admin.create_topics([topic])[TOPIC].result()
 
-producer = Producer({**CONFIG, "enable.idempotence": True})
+producer = Producer({**CONFIG, "enable.idempotence": "true"})
 for distance in range(100):
     for truck in ("truck-1", "truck-2", "truck-3"):
         producer.produce(TOPIC, key=truck, value=f"km {distance}")
@@ -25,8 +25,8 @@ producer.produce(TOPIC, key="truck-3", value=None)
 producer.flush()
 
 # The table is the same before and after compaction.
-consumer = Consumer({**CONFIG, "group.id": "last-positions", "enable.partition.eof": True,
-                     "enable.auto.commit": False, "auto.offset.reset": "earliest"})
+consumer = Consumer({**CONFIG, "group.id": "last-positions", "enable.partition.eof": "true",
+                     "enable.auto.commit": "false", "auto.offset.reset": "earliest"})
 consumer.assign([TopicPartition(TOPIC, 0)])
 positions = {}
 while not (error := (message := consumer.poll()).error()):

@@ -1,6 +1,7 @@
 """Streams, Connect and MirrorMaker 2 of the Kafka 4 distribution in KAFKA_HOME, through a crash
 and a roll of the cluster."""
 
+import collections
 import contextlib
 import json
 import os
@@ -53,9 +54,9 @@ def read_table(cluster, topic):
     return dict(line.split("=", 1) for line in lines)
 
 
-def write_round(cluster, value, timestamp_ms=0):
+def write_round(cluster, value, timestamp_ms=0, keys=KEYS):
     producer = Producer({"bootstrap.servers": cluster.bootstrap, "enable.idempotence": True})
-    for key in KEYS:
+    for key in keys:
         producer.produce("events", value, key, timestamp=timestamp_ms)
     assert producer.flush(TIMEOUT_S) == 0
 
@@ -90,22 +91,26 @@ def test_streams_restores_a_table_and_a_windowed_count(cluster, start_java, tmp_
         return start_java(Path(__file__).with_name("CountingApplication.java"), cluster.bootstrap,
                           tmp_path / state_name)
 
-    def count_round(count):
-        write_round(cluster, "position", timestamp_ms)
+    def count_round(keys):
+        write_round(cluster, "position", timestamp_ms, keys)
+        counts.update(keys)
+        expected = {key: str(count) for key, count in counts.items()}
         for topic in ("totals", "windows"):
-            wait_until(lambda: read_table(cluster, topic) == dict.fromkeys(KEYS, str(count)),
-                       f"count={count} in {topic}", TIMEOUT_S)
+            wait_until(lambda: read_table(cluster, topic) == expected, f"the counts in {topic}",
+                       TIMEOUT_S)
 
+    counts = collections.Counter()
     application = start_application("first-state")
-    for count in (1, 2):
-        count_round(count)
+    count_round(KEYS)
+    # The counts of the other keys then remain only in range files.
+    count_round(KEYS[:10])
     compact_topics(cluster)
     disrupt_cluster(cluster, tmp_path)
-    count_round(3)
+    count_round(KEYS[:10])
     application.terminate()
     application.wait(TIMEOUT_S)
     start_application("second-state")
-    count_round(4)
+    count_round(KEYS)
 
 
 def test_connect_restores_its_connectors_and_offsets(cluster, start_java, tmp_path, base_port):
@@ -157,13 +162,15 @@ def test_mirror_maker_copies_a_compacted_topic(start_cluster, start_java, tmp_pa
         {"clusters": "a, b", "a.bootstrap.servers": source.bootstrap,
          "b.bootstrap.servers": target.bootstrap, "a->b.enabled": "true"}))
 
-    def copy_round(value):
-        write_round(source, value)
-        wait_until(lambda: read_table(target, "a.events") == dict.fromkeys(KEYS, value),
+    def copy_round(value, keys=KEYS):
+        write_round(source, value, keys=keys)
+        expected.update(dict.fromkeys(keys, value))
+        wait_until(lambda: read_table(target, "a.events") == expected,
                    f"value={value} in the target", TIMEOUT_S)
 
-    for value in ("first", "second"):
-        copy_round(value)
+    expected = {}
+    copy_round("first")
+    copy_round("second", KEYS[:10])
     copy = list_topics(target)["a.events"]
     assert (copy["replica_count"], copy["config"]["cleanup.policy"]) == (3, "compact")
     for cluster in (source, target):

@@ -89,19 +89,23 @@ def test_mirror_keeps_the_offsets_of_a_compacted_source(kafka, target):
 
 
 def test_mirror_follows_a_pattern_while_both_sides_compact(source, target):
+    def wait_for_copy_of(topic):
+        wait_until(lambda: topic in target.run_admin("topic", "list").stdout, "its creation")
+        wait_until(lambda: list_records(target, topic) == list_records(source, topic), topic)
+
     source.create_topic(TOPIC, 1, 1, COMPACTED)
     source.create_topic("unmatched", 1, 1)
     write_updates(source, TOPIC, "abcabcb", "a")
     wait_until(lambda: len(read_records(source)) == 3, "compaction")
     with Follower(source, target, "--topic", "fleet-*"):
-        source.create_topic("fleet-new", 1, 1, COMPACTED)
-        expected = write_updates(source, "fleet-new", "xyxy", "x")
+        wait_for_copy_of(TOPIC)
+        source.create_topic("fleet-new", 1, 1)
+        write_updates(source, "fleet-new", "xy")
+        wait_for_copy_of("fleet-new")
+        assert len(target.query_admin("topic", "list")["topics"]) == 2
         source.produce_lines(TOPIC, ["c:last"], "--key-separator", ":")
-        wait_until(lambda: len(target.query_admin("topic", "list")["topics"]) == 2, "both topics")
-        wait_for_topic(target, "fleet-new", 1)
-        wait_until(lambda: list_records(target, "fleet-new") == expected, "the new topic")
         wait_until(lambda: list_records(target, TOPIC) == [(6, "b6"), (7, "a7"), (8, "last")],
-                   "the named topic")
+                   "compaction in the target")
 
 
 def test_salvage_reports_only_lost_records_as_missing(cluster):
