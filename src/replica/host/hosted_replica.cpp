@@ -19,16 +19,6 @@ constexpr Duration kMaxLearnerTransferDelay = 250ms;
 constexpr std::size_t kPinnedCacheFactor = 4;
 constexpr std::uint32_t kPeriodsPerProbeAnswer = 10;
 
-// An experiment: with many groups, each visit misses the cache at most lines of these objects.
-const bool kShouldPrefetch = std::getenv("VRLOG_EXPERIMENT_PREFETCH") != nullptr;
-constexpr std::size_t kPartitionSize = 4656;
-
-void prefetch_object(const void* object, std::size_t size) {
-  if (!kShouldPrefetch) return;
-  for (std::size_t offset = 0; offset < size; offset += 64)
-    __builtin_prefetch(static_cast<const char*>(object) + offset);
-}
-
 // A release before 1.3.0 stores and sends no lineage.
 Lineage get_snapshot_lineage(const ReplicaSnapshot& snapshot) {
   if (snapshot.lineage.head == snapshot.entry) return snapshot.lineage;
@@ -150,7 +140,6 @@ bool HostedReplica::should_defer_entries() {
 }
 
 void HostedReplica::handle_wal_progress(storage::WalSequence durable_sequence) {
-  prefetch_object(&replica_, sizeof(replica_));
   std::size_t entry_count = 0;
   for (; !wal_sequences_.empty() && wal_sequences_.front() <= durable_sequence; ++entry_count) {
     wal_sequences_.pop_front();
@@ -448,10 +437,6 @@ void HostedReplica::update_witness() {
 }
 
 void HostedReplica::advance_replica() {
-  prefetch_object(this, sizeof(*this));
-  if (replica_.get_commit_id().op > replica_.get_applied_id().op ||
-      !admission_.get_requests().empty())
-    prefetch_object(machine_.get(), kPartitionSize);
   // A request or a peer's message does not wait for the sweep that reports a failed node.
   if (liveness_generation_ != context_.liveness_generation && !is_closed())
     return handle_tick(get_time());
