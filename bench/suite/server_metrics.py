@@ -33,7 +33,8 @@ class MetricsDelta:
                          if (match := BUCKET_NAME.fullmatch(sample)) and match[1] == name)
         previous_counts = [0, *(count for _, count in buckets)]
         return [(bound_ms, count - previous)
-                for (bound_ms, count), previous in zip(buckets, previous_counts)]
+                for (bound_ms, count), previous in zip(buckets, previous_counts)
+                if count > previous]
 
     def record_rates(self, experiment: Experiment, prefix: str,
                      labels: Iterable[str] = tuple(RATE_METRICS)) -> None:

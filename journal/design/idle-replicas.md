@@ -47,3 +47,45 @@ load of 7,500 appends/s then caused 0 handovers in one run and 30 in another.
 
 That did not make the case fast on this machine: the median append took 13.6 s. The remaining delay
 is not caused by view changes, and its cause is not established.
+
+## Release 1.6.0: idle replicas sleep
+
+The visit every 2 s took 7.7 to 8.1% of a core with 10,000 replicas, about 16 us for each visit with its two heartbeats.
+The profile was flat, and its first entries were the first access to each object, so tuning the visit would gain little.
+
+| Option | Outcome |
+|---|---|
+| A longer interval | Not built. The cost still grows with the replicas, and 1.5.0 takes a peer for failed after 10 s. |
+| A message that puts a group to sleep, and one that wakes it | Not built. It needs format 8, so it would not help before a finalize, and both messages can be lost. |
+| A sleeping replica answers a heartbeat if its own last one is older than 2 s | Chosen. It needs no format and no knowledge of the peer's release. |
+
+A replica's clock advances by at most 150 ms for each event, so no timeout runs while it sleeps. Two conditions in
+`Replica::is_quiescent` do the rest: its own last heartbeats must be recent, and it must have heard each live peer within 4 s.
+Any event therefore checks the whole group once, and a replica that is active alone, or runs 1.5.0, gets answers.
+
+Each component says for how long it has nothing to do. One that waits for something without a known time returns zero, and
+the replica then polls every 2 s as before. A missing condition would be permanent, so a shard also audits 50 replicas a second.
+Up to 100 replicas that is the old interval. The audit would hide such a bug from tests, so more than half of the simulator's
+seeds and all tests in `idle_replica_test.cpp` turn it off.
+
+| Idle node, three processes of one run, on a machine with a load average of 25 to 100 | Before | After |
+|---|---|---|
+| 10,000 replicas, % of a core | 7.7 to 8.1 | 1.3 to 1.5 |
+| 2,000 replicas beside one or two nodes of 1.5.0, % of a core | Not measured | 2.3 to 2.6, like those nodes |
+
+The mixed cluster changed no view in two idle minutes, or at the first appends after them.
+
+### What went wrong
+
+- A partition had its own `RunningClock`, which counts no interval above 6 s. Records of a sleeping partition would never
+  have expired. The shard now has one clock, which each tick reads.
+- I took a node that sends no bundle for failed, and let its peers sleep. One run of all scenarios without the audit had one
+  failure that this caused: a node whose only copy is unusable sends nothing, and waits for the primary's heartbeats.
+  A connection now counts as a sign of life too.
+- The first version handed over all busy groups without a pause. Under even traffic every group is busy, so that would have
+  undone [the pacing](paced-rolls.md). Only a failover has no pause. I found this by reading, and did not measure it.
+
+### What remains
+
+A partition with records commits its clock every 10 minutes, and a checkpoint and a digest follow. That cost grows with the
+partitions: 17 entries a second for 10,000. The figures above are of empty partitions.

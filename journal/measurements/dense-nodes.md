@@ -1,0 +1,49 @@
+# Dense nodes in release 1.6.0
+
+Unless stated, every figure is one run on a 32-vCPU guest with a load average of 85 to 100 from compilers. Counts and CPU
+times are usable there; latencies are not benchmark results.
+
+## Why librdkafka fell behind on a topic of 10,000 partitions
+
+In a stress test of 1.5.0, an idempotent producer of 2,000 records a second was up to 231 s behind, and a consumer reached a
+third of the partitions only after 250 s. librdkafka's mock brokers replicate and sync nothing, so they show the client's share.
+The case `client-share` repeats the producer's rows. The client is librdkafka 2.0.2.
+
+| One topic, 8 s of load | Mock brokers | 1.5.0 | 1.6.0 |
+|---|---|---|---|
+| Producer of 1,000 partitions at 2,000/s: p99 | 8 ms; 10 ms | | 5 ms |
+| Of 10,000: p99 | 0.2 s; 0.3 s; 2.1 s | 4.4 s | 4.8 s |
+| Its rate | 2,000/s | 1,560/s | 1,580/s |
+| Its CPU time | 17 s | 14 s | 13 s |
+| Of 10,000 at 4,000/s: rate; p99 | 2,920/s; 6.8 s | | |
+| A consumer finds the end of 10,000 partitions: time; its CPU time | 15.5 s; 25 s | 11.8 s; 13 s | 15.6 s; 20 s |
+
+In another run against 1.6.0, no append took more than 16 ms on the server. **The client is the limit:** with brokers that
+used 0.7 s of CPU, it took about 1 ms of CPU for each record and could not exceed 2,900 records a second. It visits every
+partition of a connection for each request, and sends one partition in a request. At 2,000/s it has little or no capacity to
+spare, so the backlog of a restart takes many times the outage to drain. The consumer needs 12 to 16 s for its positions
+with any broker. I did not repeat the restarts against the mock brokers, so the 231 s and 250 s themselves are inferred from this.
+
+## One entry on 1,200 partitions
+
+In a closed loop with five requests in flight on each of 1,200 connections, an entry held 4.7 records, so waiting longer cannot
+join more. An append took 41 us of CPU on three nodes, against 8.8 us with 24 partitions, and the ratio of the rates was 0.22.
+The shard spent 76% of its time in vrlog's own code, and no function above 5.6%. The leading ones, such as `Log::get_slot` and
+`SegmentLog::is_backlogged`, are a few instructions that first touch an object. The target of 0.4 needs about half the
+cache misses for each entry, or partitions that share a group.
+
+## Iterations in an upgrade with 10,000 replicas
+
+A profile of one upgrade under very uneven traffic showed these uninterrupted pieces of work on a shard.
+
+| Work | ms | Change |
+|---|---|---|
+| The control primary receives or sends all reports, grants a permit, starts a session | 9 to 60 | Belongs to the control plane |
+| The released shard frees its slots | 15 | They are kept until exit. |
+| `check_caught_up` reads every replica | 12 | It reads the active ones. |
+| The check for replicas that await freshness, every 3 s | 4 | The same |
+| Peers' frames, and `advance_replica` of many groups in a row, during the rejoin | 3 to 13 | A step takes 2 s instead of 1 s, and begins with the busy groups. |
+| `Router::handle_disconnection` visits every route | 3 | None |
+| Closing a replica passes through four disk queues, also if they are empty | Many short ones | None |
+
+No budget limits the frames or advances of one iteration, so the limit of 2 ms is not met. The gain of each change alone was not measured.
