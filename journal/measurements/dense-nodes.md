@@ -12,13 +12,13 @@ The case `client-share` repeats the producer's rows. The client is librdkafka 2.
 | One topic, 8 s of load | Mock brokers | 1.5.0 | 1.6.0 |
 |---|---|---|---|
 | Producer of 1,000 partitions at 2,000/s: p99 | 8 ms; 10 ms | | 5 ms |
-| Of 10,000: p99 | 0.2 s; 0.3 s; 2.1 s | 4.4 s | 4.8 s |
-| Its rate | 2,000/s | 1,560/s | 1,580/s |
+| Of 10,000: p99 | 0.2 s; 0.3 s; 2.1 s | 4.4 s | 0.07 s; 4.8 s |
+| Its rate in the last of those runs | 2,000/s | 1,560/s | 1,580/s |
 | Its CPU time | 17 s | 14 s | 13 s |
 | Of 10,000 at 4,000/s: rate; p99 | 2,920/s; 6.8 s | | |
 | A consumer finds the end of 10,000 partitions: time; its CPU time | 15.5 s; 25 s | 11.8 s; 13 s | 15.6 s; 20 s |
 
-In another run against 1.6.0, no append took more than 16 ms on the server. **The client is the limit:** with brokers that
+In the first run against 1.6.0, no append took more than 16 ms on the server. **The client is the limit:** with brokers that
 used 0.7 s of CPU, it took about 1 ms of CPU for each record and could not exceed 2,900 records a second. It visits every
 partition of a connection for each request, and sends one partition in a request. At 2,000/s it has little or no capacity to
 spare, so the backlog of a restart takes many times the outage to drain. The consumer needs 12 to 16 s for its positions
