@@ -86,6 +86,8 @@ void ReplicaSet::reconcile_slot(GroupId group, ReplicaSlot& slot, MonotonicTime 
   ticks_.set_needs_every_tick(group, !replica.get_type().has_records() ||
                                          replica.get_protocol().get_role() == vsr::Role::kLearner);
   replica.run_periodic_tasks(now);
+  // The budget and the ranking must hold only running groups.
+  if (slot.state != SlotState::kRunning) return;
   const vsr::Replica& protocol = replica.get_protocol();
   cache_budget_.record_size(group, protocol.get_cache_size());
   activity_.record_position(group, protocol.get_commit_id().op, protocol.get_commit_end_offset(),
@@ -94,7 +96,7 @@ void ReplicaSet::reconcile_slot(GroupId group, ReplicaSlot& slot, MonotonicTime 
   slot.follower->run_periodic_tasks(replica);
   const TickedCopy facts = slot.get_tick_facts();
   perform_step(group, plan_lifecycle_step(facts));
-  if (facts.is_primary && !is_closing_ && running_.contains(group))
+  if (facts.is_primary && !is_closing_ && slot.state == SlotState::kRunning)
     slot.follower->reconcile_primary(replica);
 }
 
