@@ -8,9 +8,10 @@ void ReplicaSet::watch_members(ReplicaSlot& slot, const format::Membership& memb
   if (std::ranges::equal(slot.watched_nodes, membership.members, {}, {}, &format::Member::node))
     return;
   const NodeId local_node = context_.options.node_id;
-  for (const NodeId node : std::exchange(slot.watched_nodes, {})) {
+  for (const NodeId node : slot.watched_nodes) {
     if (node != local_node) monitor_.remove_watcher(node);
   }
+  slot.watched_nodes.clear();
   for (const format::Member& member : membership.members) {
     slot.watched_nodes.push_back(member.node);
     if (member.node != local_node) monitor_.add_watcher(member.node);
