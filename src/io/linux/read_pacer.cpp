@@ -1,13 +1,11 @@
 #include "io/linux/read_pacer.h"
 
 #include <algorithm>
-#include <cstdlib>
 
 namespace vrlog::io {
 namespace {
 
-const Duration kReadInterval =
-    std::atoi(std::getenv("VRLOG_PACE") ? std::getenv("VRLOG_PACE") : "50") * 1us;
+constexpr Duration kReadInterval = 50us;
 constexpr std::int64_t kBurstCount = 4;
 // With more clients the interval shrinks, so that the rate limits no throughput.
 constexpr Duration kMaxDelay = 10ms;

@@ -72,6 +72,13 @@ MonotonicTime FetchHistory::record_silence(GroupId group, MonotonicTime query_ti
   return start = std::min(start, query_time);
 }
 
+MonotonicTime FetchHistory::record_fence(GroupId group, LeaderEpoch epoch, MonotonicTime now) {
+  if (fences_.size() > kMaxPartitionCount) fences_.clear();
+  auto& fence = fences_.try_emplace(group, epoch, now).first->second;
+  if (fence.first != epoch) fence = {epoch, now};
+  return fence.second;
+}
+
 bool FetchHistory::claim_redirection(GroupId group, MonotonicTime start_time) {
   const auto [entry, is_new] = redirections_.try_emplace(group, start_time);
   return is_new || std::exchange(entry->second, start_time) != start_time;

@@ -35,6 +35,9 @@ class FetchHistory {
   // A query of query_time is late. Returns the time of the first such query since record_offsets.
   MonotonicTime record_silence(GroupId group, MonotonicTime query_time);
 
+  // The client's epoch of group is below epoch. Returns the time of the first such call.
+  MonotonicTime record_fence(GroupId group, LeaderEpoch epoch, MonotonicTime now);
+
   // Returns false if the client has already been redirected for group since start_time.
   bool claim_redirection(GroupId group, MonotonicTime start_time);
 
@@ -57,6 +60,7 @@ class FetchHistory {
   absl::flat_hash_map<GroupId, PartitionOffsets> partitions_;
   Duration max_query_latency_{};
   std::map<GroupId, MonotonicTime> redirections_;
+  std::map<GroupId, std::pair<LeaderEpoch, MonotonicTime>> fences_;
 };
 
 }  // namespace vrlog::kafka

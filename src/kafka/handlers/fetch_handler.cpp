@@ -25,6 +25,9 @@ constexpr std::uint32_t kWaitExtensionMs = 10'000;
 // How long a partition without known offsets can delay the others before it gets an error. It
 // covers a change of primary.
 constexpr Duration kMaxOffsetsWait = 1s;
+// How long FENCED_LEADER_EPOCH waits for this node to learn the new leader.
+constexpr Duration kMaxLeaderWait = 500ms;
+constexpr Duration kLeaderPollInterval = 5ms;
 constexpr Duration kBudgetRetryInterval = 5ms;
 // A longer wait closes stalled clients. Reads in progress can fill the budget for a shorter time.
 constexpr Duration kMaxBudgetWait = 200ms;
@@ -250,9 +253,13 @@ class FetchOperation final : public FetchWaits::Listener,
     // another log. If records advance it meanwhile, librdkafka sees a truncation and skips others.
     if (cursor.client_epoch >= 0 && cursor.client_epoch < body.leader_epoch.value &&
         (cursor.offset != body.end_offset || !cursor.chunks.empty())) {
-      error = kFencedLeaderEpoch;
       cursor.chunks.clear();
       context_.backend.expect_leader_epoch(cursor.group, body.leader_epoch);
+      if (error == kNoError && is_long_poll()) {
+        set_offsets(cursor, body);
+        return fenced_cursors_.push_back(&cursor);
+      }
+      error = kFencedLeaderEpoch;
     }
     FetchPartitionResponse& result = *cursor.result;
     if (error == kNoError || error == kOffsetOutOfRange) set_offsets(cursor, body);
@@ -377,9 +384,26 @@ class FetchOperation final : public FetchWaits::Listener,
     send_response();
   }
 
+  // librdkafka backs off for 500 ms unless the error's hint or its next Metadata response has the
+  // new epoch, so the error waits until this node knows that. Meanwhile other records are sent.
+  void report_fenced_cursors(bool is_wait_over) {
+    const MonotonicTime now = loop_.get_monotonic_time();
+    std::erase_if(fenced_cursors_, [&](Cursor* cursor) {
+      const GroupId group = cursor->group;
+      const LeaderEpoch epoch = cursor->offsets.leader_epoch;
+      const bool is_due = is_wait_over ||
+                          context_.backend.describe_partition(group).leader_epoch >= epoch ||
+                          now >= history_->record_fence(group, epoch, now) + kMaxLeaderWait;
+      if (is_due) set_error(group, kFencedLeaderEpoch, *cursor->result);
+      return is_due;
+    });
+  }
+
   void advance_operation() {
     if (!call_->is_active()) return;
     const Duration age = loop_.get_monotonic_time() - start_time_;
+    const Duration max_wait = std::chrono::milliseconds(max_wait_ms_);
+    report_fenced_cursors(age >= max_wait);
     // Request order decides which partitions are read, so reads wait for all offsets.
     if (!readable_cursors_.empty() && query_count_ > 0 && age < query_timeout_) {
       return schedule_advance_after(query_timeout_ - age);
@@ -387,7 +411,6 @@ class FetchOperation final : public FetchWaits::Listener,
     start_reads();
     if (read_count_ > 0) return;
     if (!readable_cursors_.empty() && record_size_ == 0) return wait_for_budget();
-    const Duration max_wait = std::chrono::milliseconds(max_wait_ms_);
     const bool has_result = should_stop_waiting_ || record_size_ > 0;
     const bool is_due = should_stop_waiting_ || record_size_ >= min_size_ || age >= max_wait ||
                         !readable_cursors_.empty();
@@ -399,7 +422,9 @@ class FetchOperation final : public FetchWaits::Listener,
     for (Cursor* cursor : std::exchange(idle_cursors_, {})) {
       start_wait(*cursor, std::min(cursor->remaining_size, max_size_ - record_size_));
     }
-    if (!is_due) schedule_advance_after(max_wait - age);
+    if (is_due) return;
+    schedule_advance_after(
+        std::min(max_wait - age, fenced_cursors_.empty() ? max_wait : kLeaderPollInterval));
   }
 
   // Starts a wait at the offset that the next Fetch will name, if that is the end of the log.
@@ -474,6 +499,8 @@ class FetchOperation final : public FetchWaits::Listener,
   // Cursors with no request in progress, which have unread records or are at the end of the log.
   std::vector<Cursor*> readable_cursors_;
   std::vector<Cursor*> idle_cursors_;
+  // Cursors with a stale epoch that have not got their error yet. They get no records.
+  std::vector<Cursor*> fenced_cursors_;
   // The lowest index of a cursor that has records, and of one in the current round of reads.
   std::size_t first_filled_index_ = SIZE_MAX;
   std::size_t first_read_index_ = SIZE_MAX;

@@ -1,1 +1,1 @@
-vrlog_add_unit_test(io vrlog_io)
+vrlog_add_unit_test(io vrlog_io vrlog_environment)

@@ -42,6 +42,35 @@ class EpochValidation : public testing::Test, public TestBroker {
   TestClient consumer{*this};
 };
 
+FetchRequest make_stale_long_poll() {
+  return {.max_wait_ms = 5000,
+          .topics = {{.name = kTopic, .partitions = {{.current_leader_epoch = 20}, {.index = 1}}}}};
+}
+
+TEST_F(EpochValidation, FetchIsFencedOnceItsErrorCanNameTheNewLeader) {
+  consumer.send_request(make_stale_long_poll(), 12);
+  world.run_for(100ms);
+  EXPECT_TRUE(consumer.frames.empty());
+  backend.partitions[get_partition(0)] = {NodeId(2), LeaderEpoch(30)};
+  world.run_for(10ms);
+  ASSERT_FALSE(consumer.frames.empty());
+  const auto result = get_first_partition(consumer.receive_response<FetchRequest>(12));
+  EXPECT_EQ(result.error, kFencedLeaderEpoch);
+  ASSERT_TRUE(result.current_leader);
+  EXPECT_TRUE(result.records.empty());
+}
+
+TEST_F(EpochValidation, UnknownLeaderDelaysNoOtherPartitionAndTheErrorBriefly) {
+  producer.call_broker(make_produce(1, "value"));
+  for (const KafkaError expected_error : {kNoError, kFencedLeaderEpoch}) {
+    const FetchResponse response = consumer.call_broker(make_stale_long_poll(), 12);
+    EXPECT_EQ(get_first_partition(response).error, expected_error);
+    EXPECT_TRUE(get_first_partition(response).records.empty());
+    EXPECT_FALSE(response.topics.at(0).partitions.at(1).records.empty());
+    world.run_for(500ms);
+  }
+}
+
 TEST_F(EpochValidation, AnswersAtOnceWithoutIntermediateRecords) {
   EXPECT_EQ(validate_epoch(20).end_offset, 2);
   start_epoch(40);
