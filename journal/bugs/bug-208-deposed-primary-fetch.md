@@ -12,4 +12,5 @@
   and delete that very record within those 100 ms, which was not reproduced. Confirming every wait older than 100 ms was tried: it put a
   second commit into the latency of each quiet partition, and four tests of that latency failed.
 - **Test:** `tests/process/consumers/test_deposed_primary_fetch.py`; `Read.WaitingFetchNeedsAConfirmationAfterALateCommit`.
-- **Cost:** One commit, with its flush, for each such Fetch. It shares the entry of an append or of other Fetches of the same moment.
+- **Cost:** One commit, with its flush, for each such Fetch. It shares the entry of an append or of other Fetches of the same moment. From 1.6.0 it is
+  [one exchange of heartbeats](../design/tail-reads.md).
