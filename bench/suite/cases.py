@@ -26,12 +26,30 @@ def measure_latency(experiment: Experiment) -> None:
         experiment.record_value(f"p{percentile} / roofline",
                                 latency_ms / experiment.roofline.get_latency_ms(percentile),
                                 ("<=", max_ratio))
-    experiment.record_value("consumer p99 - append p99, ms",
-                            load.get_latency_ms(99, "delivery_latency") - load.get_latency_ms(),
-                            ("<=", 1))
+    experiment.record_value("consumer p99 / append p99",
+                            load.get_latency_ms(99, "delivery_latency") / load.get_latency_ms(),
+                            ("<=", 1.1))
     experiment.record_value("CPU per append, us", load.busy_core_count / load.rate * 1e6,
                             ("<=", 150))
     experiment.record_value("generator lateness p99, ms", load.get_latency_ms(99, "lateness"))
+
+
+def measure_fan_out(experiment: Experiment) -> None:
+    """Append latency at 7,500 appends/s while 1, 10 and 100 consumers tail every partition."""
+    append_p99_ms = {}
+    with experiment.start_cluster() as cluster:
+        for count in (1, 10, 100):
+            load = experiment.run_load(cluster, **{**FLEET_LOAD, "consumers": count,
+                                                   "consumer_threads": 1 if count == 1 else 3})
+            append_p99_ms[count] = load.get_latency_ms()
+            experiment.record_value(f"{count}: p50, ms", load.get_latency_ms(50))
+            experiment.record_value(f"{count}: p99, ms", append_p99_ms[count])
+            experiment.record_value(f"{count}: consumer p99, ms",
+                                    load.get_latency_ms(99, "delivery_latency"))
+            experiment.record_value(f"{count}: busy cores", load.busy_core_count)
+        experiment.record_value("peak resident MiB", cluster.read_peak_resident_mib())
+    experiment.record_value("p99 with 100 / p99 with 1", append_p99_ms[100] / append_p99_ms[1],
+                            ("<=", 1.5))
 
 
 def measure_batches(experiment: Experiment) -> None:
@@ -44,6 +62,18 @@ def measure_batches(experiment: Experiment) -> None:
                             100 * stored_rate / experiment.roofline.disk_bytes_per_second,
                             (">=", 75))
     experiment.record_value("p99, ms", load.get_latency_ms())
+
+
+def measure_core_counts(experiment: Experiment) -> None:
+    """500 records a request on one node with 2, 4 and 8 cores, without a consumer."""
+    rates = {}
+    for count in (2, 4, 8):
+        with experiment.start_cluster(cpus_per_node=count, node_count=1) as cluster:
+            load = experiment.run_load(cluster, consumers=0, drain_timeout="10m", **LARGE_BATCHES)
+        rates[count] = load.rate
+        experiment.record_value(f"{count} cores: appends/s", load.rate)
+        experiment.record_value(f"{count} cores: busy cores", load.busy_core_count)
+    experiment.record_value("8 cores / 2 cores", rates[8] / rates[2], (">=", 3.2))
 
 
 def measure_shards(experiment: Experiment) -> None:
@@ -138,17 +168,6 @@ def measure_memory(experiment: Experiment) -> None:
     with experiment.start_cluster(9) as cluster:
         experiment.run_load(cluster, producers=200, **FLEET_LOAD)
         experiment.record_value("peak resident MiB", cluster.read_peak_resident_mib(), ("<=", 128))
-
-
-def measure_idle_cpu(experiment: Experiment) -> None:
-    """CPU of an idle node with 1,000 replicas."""
-    with experiment.start_cluster(1000) as cluster:
-        time.sleep(experiment.warmup_s)
-        initial_seconds = cluster.read_cpu_seconds()
-        time.sleep(experiment.duration_s)
-        seconds_per_node = (cluster.read_cpu_seconds() - initial_seconds) / len(NODE_IDS)
-    experiment.record_value("% of a core", 100 * seconds_per_node / experiment.duration_s,
-                            ("<=", 2))
 
 
 def measure_disk_space(experiment: Experiment) -> None:

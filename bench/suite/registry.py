@@ -4,9 +4,9 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from suite import (active_partitions, cases, command_cases, compression_cases, connections,
-                   disruption_cases, fairness_cases, lookup_cases, mirror_cases, partition_rolls,
-                   release_cases, request_cases, slow_nodes, state_cases, stock_clients,
-                   stock_faults, storage_cases, view_cases)
+                   dense_nodes, disruption_cases, fairness_cases, lookup_cases, mirror_cases,
+                   partition_rolls, pod_roll, release_cases, request_cases, slow_nodes, state_cases,
+                   stock_clients, stock_faults, storage_cases, view_cases)
 from suite.experiment import Experiment
 
 
@@ -29,13 +29,15 @@ CASES = {
     "one-partition": Case(request_cases.measure_one_partition),
     "four-cores": Case(request_cases.measure_four_cores),
     "all-cores": Case(request_cases.measure_all_cores),
+    "fan-out": Case(cases.measure_fan_out),
+    "core-counts": Case(cases.measure_core_counts),
     "shards": Case(cases.measure_shards),
     "replay": Case(cases.measure_replay),
     "rebuild": Case(cases.measure_rebuild),
     "burst": Case(cases.measure_burst),
     "overload": Case(cases.measure_overload),
     "memory": Case(cases.measure_memory),
-    "idle": Case(cases.measure_idle_cpu),
+    "idle": Case(dense_nodes.measure_idle_nodes),
     "connections": Case(connections.measure_connections),
     "stalled": Case(connections.measure_stalled_consumers),
     "reconnection": Case(fairness_cases.measure_reconnection),
@@ -52,6 +54,9 @@ CASES = {
     "roll": Case(disruption_cases.measure_roll),
     "concurrent-roll": Case(disruption_cases.measure_concurrent_roll),
     "partition-roll": Case(partition_rolls.measure_partition_rolls),
+    "uneven-roll": Case(dense_nodes.measure_small_disruptions),
+    "dense-roll": Case(dense_nodes.measure_large_disruptions),
+    "wide-capacity": Case(dense_nodes.measure_wide_capacity),
     "format-change": Case(release_cases.measure_format_changes),
     "producers": Case(state_cases.measure_producers),
     "dense-producers": Case(state_cases.measure_dense_producers),
@@ -63,6 +68,7 @@ CASES = {
     "sigkill": Case(disruption_cases.measure_sigkill),
     "pause": Case(disruption_cases.measure_pause),
     "client-roll": Case(stock_clients.measure_client_roll),
+    "pod-roll": Case(pod_roll.measure_pod_roll),
     "slot": Case(view_cases.measure_slot),
     "rebalance": Case(disruption_cases.measure_rebalance),
     "backup-loss": Case(disruption_cases.measure_backup_loss),

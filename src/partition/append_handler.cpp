@@ -38,15 +38,19 @@ void AppendHandler::start_leading() {
   raise_leader_epoch();
 }
 
+LeaderEpoch AppendHandler::get_min_leader_epoch() const {
+  return std::max(context_.config.min_leader_epoch, context_.host.get_min_leader_epoch());
+}
+
+bool AppendHandler::needs_higher_epoch() const {
+  return leader_epoch_ < get_min_leader_epoch() &&
+         context_.host.get_format_version() >= RaiseEpochCommand::kFirstVersion;
+}
+
 void AppendHandler::raise_leader_epoch() {
   vsr::StateMachineHost& host = context_.host;
-  const LeaderEpoch min_epoch =
-      std::max(context_.config.min_leader_epoch, host.get_min_leader_epoch());
-  if (leader_epoch_ >= min_epoch || !entry_.empty() ||
-      host.get_format_version() < RaiseEpochCommand::kFirstVersion || !host.can_propose()) {
-    return;
-  }
-  leader_epoch_ = min_epoch;
+  if (!needs_higher_epoch() || !entry_.empty() || !host.can_propose()) return;
+  leader_epoch_ = get_min_leader_epoch();
   // The other topic may have accepted the batches that this one refused while it was deleted.
   if (context_.config.has_shared_name) context_.state.producers.discard_refusals();
   host.propose_command(
@@ -240,7 +244,8 @@ void AppendHandler::open_entry(std::size_t batch_size) {
   const TopicConfig& config = context_.config;
   const LogTime now = context_.get_log_time();
   const std::uint64_t max_segment_size = get_max_segment_size(config);
-  const bool starts_segment = next_offset_ == context_.state.log.start_offset ||
+  const bool starts_segment = std::exchange(context_.should_start_segment, false) ||
+                              next_offset_ == context_.state.log.start_offset ||
                               segment_size_ + batch_size > max_segment_size ||
                               now - segment_first_time_ >= get_max_segment_age_ms(config);
   if (starts_segment) {

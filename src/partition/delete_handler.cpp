@@ -28,6 +28,9 @@ void DeleteHandler::find_batch(std::uint64_t id, Offset offset) {
   context_.records.read_batch(offset, [this, id, offset](const Result<Buffer>& bytes) {
     if (!bytes) return finish_deletion(id, Status::kStorageError);
     const storage::BatchView batch(*bytes);
+    // Compaction has removed the batch that had this offset.
+    if (batch.get_base_offset() > offset)
+      return set_command(id, DeleteRecordsCommand{offset, offset, offset});
     set_command(id, DeleteRecordsCommand{offset, batch.get_base_offset(), batch.get_end_offset()});
   });
 }
@@ -97,6 +100,15 @@ void DeleteHandler::handle_tick() {
   // A proposal that is not applied yet can be an UndeleteRecordsCommand.
   if (due_deletion && !has_proposals() && context_.host.can_propose())
     propose_command(next_id_++, *due_deletion);
+}
+
+Duration DeleteHandler::get_idle_duration() const {
+  const auto& delayed_deletions = context_.state.log.delayed_deletions;
+  if (!deletions_.empty()) return Duration::zero();
+  if (delayed_deletions.empty()) return Duration::max();
+  if (context_.is_disk_full()) return Duration::zero();
+  const std::int64_t age_ms = context_.get_log_time() - delayed_deletions.front().log_time;
+  return std::max<std::int64_t>(context_.config.deletion_delay_ms - age_ms, 0) * 1ms;
 }
 
 void DeleteHandler::stop_leading() {

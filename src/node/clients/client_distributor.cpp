@@ -53,6 +53,13 @@ void ClientDistributor::stop_moving(Task on_stopped) {
       std::move(on_stopped));
 }
 
+LatencyHistogram ClientDistributor::sum_iteration_durations() const {
+  LatencyHistogram durations;
+  for (std::size_t index = 0; loops_ != nullptr && index < states_.size(); ++index)
+    durations += loops_->get_load(index).iteration_durations;
+  return durations;
+}
+
 void ClientDistributor::sample_loads() {
   timer_->start_timer(kSampleInterval);
   const MonotonicTime now = shards_.loop.get_monotonic_time();
@@ -77,7 +84,7 @@ void ClientDistributor::sample_loads() {
 void ClientDistributor::refresh_core_count() {
   if (!options_.can_add_frontends || sample_time_ < core_count_expiry_) return;
   core_count_expiry_ = sample_time_ + kCoreCountLifetime;
-  core_count_ = loops_->get_core_count();
+  core_count_ = std::min(loops_->get_core_count(), options_.max_loop_count);
   balancer_.set_max_active_count(core_count_);
 }
 

@@ -14,7 +14,9 @@ std::vector<Setting> bind_basic_settings(NodeConfig& config) {
   NodeOptions& options = config.options;
   return {
       {"node_id", bind_integer(options.node_id.value, 1, INT32_MAX),
-       "The node's unique ID, which is also its Kafka broker ID. Required."},
+       "The node's unique ID, which is also its Kafka broker ID. Required, unless VRLOG_NODE_ID "
+       "has "
+       "it. hostname means the number that ends the first label of the host name."},
       {"rack", bind_text(options.rack),
        "The failure domain. A partition's replicas are placed in different racks. Default: "
        "node-ID."},
@@ -78,7 +80,7 @@ std::vector<Setting> bind_process_settings(NodeConfig& config) {
        "Selects the defaults of the tuning settings. small fits hundreds of nodes on a machine."},
       {"shard_count", bind_integer(config.shard_count, 1, 256),
        "Event-loop threads that host replicas, each with its own WAL in each data directory. If it "
-       "is not set, a node keeps the count that it has."},
+       "is not set, a new node chooses it from its cores, memory and disks, and keeps it."},
       {"frontend_count", bind_frontend_count(config.options),
        "Further event-loop threads, which take client connections from saturated ones. auto adds "
        "them as the load requires, up to the cores that the CPU affinity and the cgroup allow."},
@@ -201,6 +203,10 @@ std::vector<Setting> bind_client_settings(NodeConfig& config) {
        "Each shard's limit on responses that clients have not read."},
       {"authentication_timeout", bind_duration(kafka.authentication_timeout, 100ms),
        "The time that a Kafka connection has to authenticate."},
+      {"client_address_ttl", bind_duration(config.client_address_ttl, 0ms, 1h),
+       "How long clients cache the IP address of a host name. A node that returns with a new "
+       "address "
+       "takes no primaries and is not ready for this long after its name resolves to it."},
       {"incomplete_request_timeout", bind_duration(kafka.incomplete_request_timeout, 100ms),
        "The time that a Kafka connection may stop sending in the middle of a request."},
   };

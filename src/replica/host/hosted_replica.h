@@ -45,6 +45,9 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   void activate_replica();
   // Returns true, and ends the active state, if the replica is quiescent.
   bool deactivate_replica();
+  bool is_active() const { return is_active_; }
+  // Returns for how long an inactive replica needs no tick unless an event arrives.
+  Duration get_idle_duration(MonotonicTime now) const;
   void handle_wal_progress(storage::WalSequence durable_sequence);
   void handle_request(RoutedRequest& request, ReplyAddress reply_address, AdmissionPacer& pacer);
   // Applies entries and admits requests at the end of this iteration.
@@ -113,6 +116,8 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   Checkpointer& get_checkpointer() { return checkpointer_; }
   SnapshotSource& get_snapshot_source() { return snapshot_source_; }
   ServedCalls& get_served_calls() { return served_calls_; }
+  // Requires a record store. Not for use after close_replica.
+  RecordRepair& get_record_repair();
   // Not for use after close_replica.
   ForkMonitor& get_fork_monitor() { return *fork_monitor_; }
 
@@ -170,6 +175,11 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   void request_checkpoint() override { checkpointer_.request_checkpoint(); }
   void resume_applying() override { schedule_advance(); }
   void request_repair() override;
+  void replicate_range_file(const format::RangeFile& file,
+                            vsr::RangeStore::Callback on_done) override {
+    if (!is_closed())
+      get_record_repair().get_range_replicator().replicate_file(file, std::move(on_done));
+  }
   void release_in_background(std::shared_ptr<const void> object) override {
     context_.snapshots.release_in_background(std::move(object));
   }
@@ -236,6 +246,8 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   std::vector<Task> seal_waiters_;
   std::set<NodeId> fenced_nodes_;
   std::uint32_t period_count_ = 0;
+  // ReplicaContext::liveness_generation at the last tick.
+  std::uint32_t liveness_generation_ = context_.liveness_generation;
   std::uint32_t pending_archive_count_ = 0;
   bool is_active_ = false;
   bool is_isolated_ = false;

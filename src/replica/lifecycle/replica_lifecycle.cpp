@@ -61,7 +61,7 @@ Result<> ReplicaSet::open_replica(vsr::BootState boot,
 }
 
 void ReplicaSet::keep_unusable_replica(const storage::RecoveredReplica& replica) {
-  slots_[replica.group].state = SlotState::kUnusable;
+  mark_unusable(replica.group);
   slots_[replica.group].is_moved = replica.is_moved;
   get_unusable_segments(replica.group).allow_salvage(replica);
 }
@@ -73,7 +73,7 @@ void ReplicaSet::start_replica(ReplicaSlot& slot) {
   running_groups_.insert(slot.replica->get_group());
   slot.follower->configure_replica(*slot.replica);
   const vsr::RecordStore* records = slot.replica->get_machine().get_record_store();
-  slot.avoids_leading = records != nullptr && records->find_damaged_range();
+  slot.avoids_leading = records != nullptr && records->has_damage();
   set_needs_repair(slot.replica->get_group(), slot.avoids_leading);
   slot.replica->send_event([&](vsr::Replica& protocol, MonotonicTime now) {
     protocol.start_protocol(now);
@@ -153,6 +153,8 @@ void ReplicaSet::close_replica(GroupId group, Task on_closed) {
   running_groups_.erase(group);
   ticks_.set_needs_every_tick(group, false);
   cache_budget_.remove_group(group);
+  activity_.remove_group(group);
+  watch_members(slot, {});
   if (slot.replica) {
     slot.replica->close_replica();
     closed_totals_.add_counters(slot.replica->get_protocol().get_statistics());
