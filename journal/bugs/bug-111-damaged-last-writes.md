@@ -10,6 +10,8 @@ damaged, and a view change assumed the former.
 WAL write overlaps that flush. Boot treats damage below the position as [lost writes](bug-123-wal-damage-reuses-offsets.md), and
 discards a bad write above it.
 
+Since 1.6.0, only large writes take that flush. A small one [has a copy](../design/one-flush.md) instead.
+
 | Rejected | Why |
 |---|---|
 | A marker in the ring before each acknowledgement | It lies beside the write, and the tester's damage covered both. |

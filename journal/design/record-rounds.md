@@ -29,6 +29,16 @@ Only the last was built. The others were reasoned about.
 - **The ranges of a copy use up to four threads.** io_uring was not used: its writes outlive a killed process, and 1.5.0 reads the records before it waits for them.
   The simulated disk runs one job at a time, so `RecordWriter.PowerLossThatDestroysBothCopiesOfARoundLosesNothing` tears the second copy itself.
 
+## Gain
+
+The case `roll` with `--duration 2`, on the machine of [one-flush.md](one-flush.md). Both variants had one flush for the WAL, and the first
+version of [overlapping writes](wal-writes-in-flight.md). Cells give three alternating runs. Rolls with many partitions were not measured.
+
+| Durable record | Append p99.9, ms | Longest append stall, ms | Consumer p99.9, ms |
+|---|---|---|---|
+| Four writes in sequence | 10.9, 9.6, 9.9 | 15.9, 15.6, 14.5 | 11.4, 11.1, 11.0 |
+| One round | 7.2, 6.4, 9.0 | 10.5, 8.6, 17.9 | 8.5, 7.4, 9.7 |
+
 ## What it gives up
 
 - For about 2 ms, a view is in two copies. If the node crashes then, and damage destroys both, boot opens the older view. The witness

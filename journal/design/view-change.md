@@ -67,7 +67,7 @@ runs of six upgrades. Other work varied the disk's speed, so the ratio is the re
 The protocol's minimum is 2. Rejected without building:
 
 - Every record waits for the shard's last WAL write. A full WAL needs a record write to free space.
-- Writing two copies at a time. One power cut could then tear two of the four.
+- Writing two copies at a time. One power cut could then tear two of the four. [1.6.0 does that](record-rounds.md).
 - Sending StartView before the primary's `log_view` is durable. A restarted primary could lead the same
   view with another log, and a rollback to 1.0.0 would remove any new guard against that.
 

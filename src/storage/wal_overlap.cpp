@@ -8,7 +8,8 @@ namespace {
 
 // The trials then have too few writes to determine the p99.
 constexpr std::size_t kMaxWindowsPerTrial = 512;
-constexpr Duration kMinWriteInterval = 125us;
+// Overlap then causes no more writes, and so no more CPU time, than a local disk does without it.
+constexpr Duration kMinWriteInterval = 400us;
 // Overlap must repay its CPU time, and the delay of other users of the device.
 constexpr double kMaxOverlapLatencyRatio = 0.85;
 
@@ -18,7 +19,8 @@ void WalOverlapPolicy::record_write(Duration wait, Duration write_latency) {
   // The bound keeps one stall from suspending the overlap for long.
   mean_write_latency_ +=
       (std::min(write_latency, (2 * mean_write_latency_) + 1ms) - mean_write_latency_) / 8;
-  latencies_.push_back(wait + write_latency);
+  // The mean entry waits half as long as the first.
+  latencies_.push_back((wait / 2) + write_latency);
   if (latencies_.size() < kWindowSize) return;
   const auto median = latencies_.begin() + (kWindowSize / 2);
   std::ranges::nth_element(latencies_, median);

@@ -25,7 +25,7 @@ class WalOverlapPolicy {
  private:
   void finish_window(Duration latency);
 
-  // Of the writes in the current window, including their wait.
+  // Of the mean entry of each write in the current window, including its wait.
   std::vector<Duration> latencies_;
   Duration mean_write_latency_{};
   // The medians of the last window outside a trial, and of the choice that won the last trial.

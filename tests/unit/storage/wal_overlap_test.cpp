@@ -25,6 +25,16 @@ TEST(WalOverlapPolicy, OverlapsOnlyWhereThatLowersTheLatency) {
   EXPECT_LT(run_windows(serial_device, 2000, 2000us, 1900us), 0.01);
 }
 
+// The figures are those of a virtual disk with one queue, on which overlap gains nothing.
+TEST(WalOverlapPolicy, ShorterWaitOfTheFirstEntryDoesNotRepayASlowerWrite) {
+  WalOverlapPolicy policy;
+  for (std::size_t index = 0; index < 10 * WalOverlapPolicy::kWindowSize; ++index) {
+    const bool should_overlap = policy.should_overlap();
+    policy.record_write(should_overlap ? 70us : 265us, should_overlap ? 468us : 388us);
+  }
+  EXPECT_FALSE(policy.should_overlap());
+}
+
 TEST(WalOverlapPolicy, StopsSoonAfterTheDeviceIsThrottled) {
   WalOverlapPolicy policy;
   run_windows(policy, 2000, 2000us, 1300us);
