@@ -169,9 +169,11 @@ Result<RangeFileRead> read_range_blocks(io::Disk& disk, const RangeFileName& nam
 Result<RangeFileIndex> load_range_index(io::Disk& disk, const RangeFileName& name) {
   BlockScanner scanner = TRY(BlockScanner::open_file(disk, name.get_path(), name.group));
   RangeFileIndex index;
-  for (Cursor cursor{name.file.start}; const auto block = scanner.find_block(cursor, name.file.end);
-       cursor = block->get_end())
+  Cursor cursor{name.file.start};
+  while (const auto block = scanner.find_block(cursor, name.file.end)) {
     index.push_back(*block);
+    cursor = block->get_end();
+  }
   return index;
 }
 
