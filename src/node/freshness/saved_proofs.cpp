@@ -1,0 +1,56 @@
+#include "node/freshness/saved_proofs.h"
+
+namespace vrlog::node {
+namespace {
+
+// Every boot from one state of the disk makes the same choice. The primary ran at the shutdown.
+NodeId choose_arbiter(const format::DurableState& state) {
+  const format::Member& primary = state.membership.get_primary(state.view);
+  return (primary != state.identity ? primary : state.membership.get_primary(state.view + 1)).node;
+}
+
+}  // namespace
+
+SavedProofs::SavedProofs(const storage::RecoveredShard& shard) {
+  for (const storage::RecoveredReplica& replica : shard.replicas) {
+    if (!replica.has_saved_proof) continue;
+    const format::DurableState& state = *replica.state;
+    // Of five members, an earlier boot can have become fresh unheard by any one.
+    if (state.membership.members.size() != 3) continue;
+    proofs_[replica.group] = {
+        .identity = state.identity,
+        .epoch = state.membership.epoch,
+        .arbiter = replica.group == kControlGroup ? choose_arbiter(state) : NodeId{}};
+  }
+}
+
+bool SavedProofs::claim_proof(const vsr::Replica& protocol,
+                              const control::ClusterMetadata& metadata, bool is_registered) {
+  const format::DurableState& state = protocol.get_durable_state();
+  const auto found = proofs_.find(state.group);
+  if (found == proofs_.end()) return false;
+  const Proof& proof = found->second;
+  if (protocol.is_fresh() || state.identity != proof.identity ||
+      protocol.get_membership().epoch != proof.epoch) {
+    proofs_.erase(found);
+    return false;
+  }
+  if (proof.arbiter != NodeId{}) {
+    if (!protocol.has_report_of_fresh_member(proof.arbiter)) return false;
+  } else {
+    // An earlier boot that never registered has been heard by both other members, which refuse
+    // this one. A node that a move adds need not have heard it.
+    const control::Assignment* assignment = metadata.find_assignment(state.group);
+    const auto has_accepted_boot = [&](const format::Member& member) {
+      return protocol.has_report_of_fresh_member(member.node);
+    };
+    if (!is_registered || assignment == nullptr || assignment->membership.epoch != proof.epoch ||
+        assignment->is_moving() || assignment->has_abandoned_move ||
+        std::ranges::none_of(state.membership.members, has_accepted_boot))
+      return false;
+  }
+  proofs_.erase(found);
+  return true;
+}
+
+}  // namespace vrlog::node
