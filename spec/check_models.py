@@ -180,6 +180,9 @@ SAVED_WITNESS_BUGS = {
     "BUG_SAVED_WITNESS_HAS_TWO_ARBITERS": "ARBITER=CONTROL",
 }
 
+TRANSACTION_BUGS = dict.fromkeys(["BUG_NO_FENCE", "BUG_ANY_RETRY_IS_PROOF",
+                                  "BUG_ABORT_KEEPS_CONNECTION", "BUG_UPDATE_HAS_NO_NUMBER"], "")
+
 
 @dataclass(frozen=True)
 class Check:
@@ -242,6 +245,7 @@ def main() -> int:
     checks += list_checks("freshness.pml", FRESHNESS_CONFIGURATIONS, FRESHNESS_BUGS)
     checks += list_checks("wal_copies.pml", WAL_CONFIGURATIONS, WAL_BUGS)
     checks += list_checks("saved_witness.pml", SAVED_WITNESS_CONFIGURATIONS, SAVED_WITNESS_BUGS)
+    checks += list_checks("transactions.pml", {"transactions": ""}, TRANSACTION_BUGS)
     if arguments.large:
         checks += list_checks("vsr.pml", LARGE_CONFIGURATIONS, {})
         checks += list_checks("freshness.pml", LARGE_FRESHNESS_CONFIGURATIONS, {})

@@ -6,7 +6,8 @@ from dataclasses import dataclass
 from suite import (active_partitions, cases, command_cases, compaction_cases, compression_cases,
                    connections, dense_nodes, disruption_cases, fairness_cases, lookup_cases,
                    mirror_cases, partition_rolls, pod_roll, release_cases, request_cases,
-                   slow_nodes, state_cases, stock_clients, stock_faults, storage_cases, view_cases)
+                   slow_nodes, state_cases, stock_clients, stock_faults, storage_cases,
+                   transaction_cases, view_cases)
 from suite.experiment import Experiment
 
 
@@ -100,6 +101,7 @@ CASES = {
     "deletion": Case(storage_cases.measure_deletion),
     "catch-up": Case(storage_cases.measure_catch_up),
     "metadata": Case(lookup_cases.measure_metadata),
+    "transactions": Case(transaction_cases.measure_transactions),
     "mirror": Case(mirror_cases.measure_mirror_throughput),
     "mirror-lag": Case(mirror_cases.measure_mirror_lag),
     "commands": Case(command_cases.measure_commands),

@@ -8,7 +8,8 @@ import org.apache.kafka.streams.kstream.TimeWindows;
 
 /**
  * Counts the records of each key of "events", in a table and in windows of one day, and writes the
- * counts to "totals" and "windows". Arguments: the bootstrap addresses and the state directory.
+ * counts to "totals" and "windows". Arguments: the bootstrap addresses, the state directory and the
+ * processing guarantee.
  */
 public class CountingApplication {
   public static void main(String[] arguments) throws InterruptedException {
@@ -16,6 +17,7 @@ public class CountingApplication {
     properties.put("application.id", "counter");
     properties.put("bootstrap.servers", arguments[0]);
     properties.put("state.dir", arguments[1]);
+    properties.put("processing.guarantee", arguments[2]);
     properties.put("default.key.serde", Serdes.StringSerde.class);
     properties.put("default.value.serde", Serdes.StringSerde.class);
     // These only shorten the test's waits.

@@ -81,7 +81,8 @@ def disrupt_cluster(cluster, directory):
         upgrade_node(cluster, node_id, binary)
 
 
-def test_streams_restores_a_table_and_a_windowed_count(cluster, start_java, tmp_path):
+@pytest.mark.parametrize("guarantee", ["at_least_once", "exactly_once_v2"])
+def test_streams_restores_a_table_and_a_windowed_count(cluster, start_java, tmp_path, guarantee):
     for topic in ("events", "totals", "windows"):
         cluster.create_topic(topic, 2)
     # All records lie in one window.
@@ -89,7 +90,7 @@ def test_streams_restores_a_table_and_a_windowed_count(cluster, start_java, tmp_
 
     def start_application(state_name):
         return start_java(Path(__file__).with_name("CountingApplication.java"), cluster.bootstrap,
-                          tmp_path / state_name)
+                          tmp_path / state_name, guarantee)
 
     def count_round(keys):
         write_round(cluster, "position", timestamp_ms, keys)

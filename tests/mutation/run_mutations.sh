@@ -5,7 +5,7 @@
 # SAMPLE_SIZE selects that many patches, different ones for each commit. A sample omits those whose
 # description ends in "(rare)", which need too many seeds.
 # A patch with a line "Scenario: TEST [TARGET]" must fail that test instead. TARGET is vsr_test,
-# storage_test or scenarios_test, and defaults to the first.
+# storage_test, kafka_test or scenarios_test, and defaults to the first.
 set -euo pipefail
 
 jobs=${1:?usage: run_mutations.sh JOBS [PATCH...]}
@@ -49,7 +49,7 @@ cp -r "$root"/tests/{control_model,environment,scenarios,simulation} "$copy/test
 # With paths relative to the copy, ccache has the objects of the checkout's own build.
 export CCACHE_BASEDIR=$copy CCACHE_NOHASHDIR=1
 cp -r "$root"/tests/unit/{vsr,storage,kafka,*.h} "$copy/tests/unit"
-rm "$copy/tests/unit/kafka/CMakeLists.txt"
+install -D -m 644 {"$root","$copy"}/tests/unit/partition/manual_host.h
 cmake -S "$copy" --preset release >/dev/null
 
 missed_count=0

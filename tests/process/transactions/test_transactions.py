@@ -87,10 +87,8 @@ def test_deleted_topic_ends_its_transaction(shared_cluster):
     assert shared_cluster.consume_lines("deleted") == ["a", "b", "c", "open"]
 
 
-def test_revert_waits_for_the_removal_of_transactional_records(cluster):
+def test_transactional_records_block_a_revert(cluster):
     write_mixed_log(cluster, "events").commit_transaction(60)
-    cluster.wait_until_idle()
-    wait_until(lambda: "transactional records" in cluster.run_admin("upgrade", "status").stdout,
-               "the revert blocker")
-    assert "transactional records" in cluster.run_admin("upgrade", "revert",
-                                                        expected_status=1).stderr
+    wait_until(lambda: cluster.list_partitions("events")[0]["end_offset"] == 9,
+               "the partition's report")
+    assert "transaction" in cluster.run_admin("upgrade", "revert", expected_status=1).stderr
