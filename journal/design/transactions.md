@@ -41,3 +41,16 @@ costs one `retry.backoff.ms` after each abort.
 
 Of the first 400 seeds with transactions, one failed: `upgrade revert` started before the partitions had reported their blocker, and then waited for ever
 with producers refused. That is the existing rule for a blocker that appears late, and a finalize ends it. Seeds with transactions therefore start no revert.
+
+Five mutations were applied together, and each failed the unit test that its patch names. The simulator was not run against them.
+
+## Speed
+
+Only one run of the case `transactions` exists, with a development build on a machine whose load was five times its cores: an append took 7.3 ms and a cycle 50 ms
+at the median, a ratio of 6.9 against the target of 6. It says little about a release build, and Kafka was not measured. The cycle has five replicated rounds.
+If that is too slow, AddOffsetsToTxn can go first: a participant that stays registered across transactions needs no entry.
+
+## Left out
+
+The mirror keeps the offsets of a transactional source only if the topic is compacted. Its sparse batches could span markers in any topic, but a marker
+at the source's end leaves the target shorter than a group's committed offset, and resumption was not checked for that.
