@@ -66,3 +66,4 @@ from a node whose router had reached the new primary before its leader table nam
 
 A long poll now gets the error once the leader table has the epoch, or after 500 ms. Until then the partition returns no records, and delays no other.
 librdkafka 2.0.2 sends no epochs, and did not stall in those rolls, so this does not explain a stall of that version.
+Three rolls after the change had 68 such errors, and the longest pause of a partition was below 150 ms.
