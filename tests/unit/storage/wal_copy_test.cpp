@@ -5,7 +5,6 @@
 namespace vrlog::storage {
 namespace {
 
-using environment::DiskFault;
 using environment::PowerLossMode;
 using format::LogDamage;
 using testing::ElementsAre;
