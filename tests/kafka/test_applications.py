@@ -12,8 +12,10 @@ from pathlib import Path
 
 import pytest
 from confluent_kafka import Producer
+from kafka import TopicPartition
 
 from harness.commands import VRLOG, copy_as_new_build, wait_until
+from harness.mirroring import open_consumer
 from harness.upgrade import upgrade_node
 
 TIMEOUT_S = 240
@@ -128,11 +130,15 @@ def test_connect_restores_its_connectors_and_offsets(cluster, start_java, tmp_pa
             return json.load(response)
         return None
 
+    def get_heartbeat_end():
+        with open_consumer(cluster) as consumer:
+            return consumer.end_offsets([TopicPartition("heartbeats", 0)]).popitem()[1]
+
     def wait_for_heartbeats():
         wait_until(lambda: "heartbeats" in list_topics(cluster), "the topic", TIMEOUT_S)
-        count = len(cluster.consume_lines("heartbeats"))
-        wait_until(lambda: len(cluster.consume_lines("heartbeats")) > count + 1, "heartbeats",
-                   TIMEOUT_S)
+        # The topic is compacted, and all heartbeats have one key.
+        end_offset = get_heartbeat_end()
+        wait_until(lambda: get_heartbeat_end() > end_offset + 1, "heartbeats", TIMEOUT_S)
 
     worker_class = "org.apache.kafka.connect.cli.ConnectDistributed"
     worker = start_java(worker_class, properties)
