@@ -20,6 +20,16 @@ bool affects_all_groups(const ClusterMetadata& previous, const ClusterMetadata& 
                             new_topic_count);
 }
 
+bool has_changed_topic(const ClusterMetadata& previous, const ClusterMetadata& current) {
+  bool has_changed = false;
+  current.topics.for_each_difference(
+      previous.topics, [&](TopicId /*id*/, const auto* old_topic, const auto* topic) {
+        has_changed = has_changed || old_topic == nullptr || topic == nullptr ||
+                      encode_definition(**old_topic) != encode_definition(**topic);
+      });
+  return has_changed;
+}
+
 void for_each_changed_group(const ClusterMetadata* previous, const ClusterMetadata& current,
                             absl::FunctionRef<void(GroupId, const Assignment*)> callback) {
   static const ClusterMetadata kNoMetadata;

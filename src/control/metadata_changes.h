@@ -9,6 +9,9 @@ namespace vrlog::control {
 // Whether the versions differ in what applies to groups that for_each_changed_group may not report.
 bool affects_all_groups(const ClusterMetadata& previous, const ClusterMetadata& current);
 
+// Whether a topic was added, removed or redefined. Its assignments do not count.
+bool has_changed_topic(const ClusterMetadata& previous, const ClusterMetadata& current);
+
 // Calls callback for each group whose topic definition or assignment may have changed, with its
 // current assignment, or null if its topic is gone. If previous is null, every group has changed.
 void for_each_changed_group(const ClusterMetadata* previous, const ClusterMetadata& current,

@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "base/log.h"
+#include "control/metadata_changes.h"
 #include "control/policy/formats.h"
 
 namespace vrlog::node {
@@ -88,14 +89,8 @@ ShardReport make_shard_report(Shard& shard, const control::ClusterMetadata& meta
 // Returns whether replicas that are converted for previous are also converted for metadata.
 bool requires_same_state(const control::ClusterMetadata& previous,
                          const control::ClusterMetadata& metadata, NodeId local_node) {
-  bool has_changed_topic = false;
-  metadata.topics.for_each_difference(
-      previous.topics, [&](TopicId /*id*/, const auto* old_topic, const auto* topic) {
-        has_changed_topic |= old_topic == nullptr || topic == nullptr ||
-                             (*old_topic)->format_version != (*topic)->format_version;
-      });
   const control::NodeInfo* node = metadata.find_node(local_node);
-  return !has_changed_topic && previous.lineage == metadata.lineage &&
+  return !control::has_changed_topic(previous, metadata) && previous.lineage == metadata.lineage &&
          previous.formats.change_version == metadata.formats.change_version && node != nullptr &&
          node->state == control::NodeState::kActive;
 }

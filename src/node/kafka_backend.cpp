@@ -48,41 +48,60 @@ bool has_sole_replica(const control::ClusterMetadata& metadata, const kafka::Top
 }  // namespace
 
 void KafkaBackend::index_topics(std::size_t max_command_size) {
+  bool has_changed = unstored_metadata_ != nullptr;
   if (!has_unstored_metadata()) unstored_metadata_.reset();
-  topics_by_name_.clear();
-  topics_.clear();
-  has_recompressing_topic_ = false;
-  for (const auto& [id, topic] : view_.metadata->topics) {
-    if (topic->is_internal() || topic->config.deletion) continue;
-    // A mirror also copies records that are older than a lower max.message.bytes.
-    const bool is_mirror_target = topic->config.is_mirror_target;
-    const bool limits_timestamps = !is_mirror_target && !topic->config.uses_log_append_time;
-    const std::size_t max_batch_size =
-        std::min<std::size_t>(is_mirror_target ? INT32_MAX : topic->config.max_message_bytes,
-                              format::get_max_batch_size(topic->format_version, max_command_size));
-    const kafka::TopicInfo& info = topics_[id] = {
-        .id = id,
-        .name = topic->name,
-        .partition_count = static_cast<std::uint32_t>(topic->partitions.size()),
-        .max_batch_size = static_cast<std::uint32_t>(max_batch_size),
-        .is_mirror_target = is_mirror_target,
-        .compression = is_mirror_target ? std::nullopt : find_topic_compression(topic->settings),
-        .checks_origins =
-            std::min(topic->format_version, get_format_version()) >= vsr::Origin::kFirstVersion,
-        .min_record_epoch = topic->min_record_epoch,
-        .has_delete_policy = topic->config.has_delete_policy,
-        .has_compact_policy = topic->config.has_compact_policy,
-        .max_timestamp_lag_ms = limits_timestamps ? topic->config.max_timestamp_lag_ms : INT64_MAX,
-        .max_timestamp_lead_ms =
-            limits_timestamps ? topic->config.max_timestamp_lead_ms : INT64_MAX,
-        .takes_sparse_batches =
-            is_mirror_target && has_feature(std::min(topic->format_version, get_format_version()),
-                                            Feature::kCompaction)};
-    has_recompressing_topic_ |= info.compression.has_value();
-    topics_by_name_[info.name] = &info;
+  if (const std::pair limits(max_command_size, get_format_version());
+      std::exchange(indexed_limits_, limits) != limits) {
+    indexed_topics_ = {};
+    topics_by_name_.clear();
+    topics_.clear();
+    recompressing_topics_.clear();
   }
-  mark_unknown_partitions();
+  const auto previous_topics = std::exchange(indexed_topics_, view_.metadata->topics);
+  // A name can pass from one topic to another, so all removals come first.
+  std::vector<const control::Topic*> changed_topics;
+  indexed_topics_.for_each_difference(previous_topics,
+                                      [&](TopicId id, const auto* /*previous*/, const auto* topic) {
+                                        has_changed = true;
+                                        if (const auto removed = topics_.extract(id))
+                                          topics_by_name_.erase(removed.mapped().name);
+                                        recompressing_topics_.erase(id);
+                                        if (topic != nullptr)
+                                          changed_topics.push_back(topic->get());
+                                      });
+  for (const control::Topic* topic : changed_topics) {
+    if (!topic->is_internal() && !topic->config.deletion) index_topic(*topic, max_command_size);
+  }
+  if (has_changed) mark_unknown_partitions();
   upgrades_.record_permits(*view_.metadata, loop_.get_monotonic_time());
+}
+
+void KafkaBackend::index_topic(const control::Topic& topic, std::size_t max_command_size) {
+  // A mirror also copies records that are older than a lower max.message.bytes.
+  const bool is_mirror_target = topic.config.is_mirror_target;
+  const bool limits_timestamps = !is_mirror_target && !topic.config.uses_log_append_time;
+  const std::size_t max_batch_size =
+      std::min<std::size_t>(is_mirror_target ? INT32_MAX : topic.config.max_message_bytes,
+                            format::get_max_batch_size(topic.format_version, max_command_size));
+  const kafka::TopicInfo& info = topics_[topic.id] = {
+      .id = topic.id,
+      .name = topic.name,
+      .partition_count = static_cast<std::uint32_t>(topic.partitions.size()),
+      .max_batch_size = static_cast<std::uint32_t>(max_batch_size),
+      .is_mirror_target = is_mirror_target,
+      .compression = is_mirror_target ? std::nullopt : find_topic_compression(topic.settings),
+      .checks_origins =
+          std::min(topic.format_version, get_format_version()) >= vsr::Origin::kFirstVersion,
+      .min_record_epoch = topic.min_record_epoch,
+      .has_delete_policy = topic.config.has_delete_policy,
+      .has_compact_policy = topic.config.has_compact_policy,
+      .max_timestamp_lag_ms = limits_timestamps ? topic.config.max_timestamp_lag_ms : INT64_MAX,
+      .max_timestamp_lead_ms = limits_timestamps ? topic.config.max_timestamp_lead_ms : INT64_MAX,
+      .takes_sparse_batches =
+          is_mirror_target &&
+          has_feature(std::min(topic.format_version, get_format_version()), Feature::kCompaction)};
+  if (info.compression) recompressing_topics_.insert(topic.id);
+  topics_by_name_[info.name] = &info;
 }
 
 void KafkaBackend::mark_unknown_partitions() {

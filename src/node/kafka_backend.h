@@ -71,7 +71,7 @@ class KafkaBackend final : public kafka::Backend {
   std::optional<kafka::BrokerInfo> find_broker(NodeId node) const override;
   std::vector<const kafka::TopicInfo*> list_topics() const override;
   const kafka::TopicInfo* find_topic(std::string_view name) const override;
-  bool has_recompressing_topic() const override { return has_recompressing_topic_; }
+  bool has_recompressing_topic() const override { return !recompressing_topics_.empty(); }
   const kafka::TopicInfo* find_topic_by_id(TopicId id) const override;
   std::vector<kafka::TopicSetting> list_topic_settings(TopicId id) const override;
   std::vector<kafka::TopicSetting> list_default_topic_settings() const override;
@@ -117,6 +117,7 @@ class KafkaBackend final : public kafka::Backend {
     return has_unstored_metadata() ? *unstored_metadata_ : *view_.metadata;
   }
   // Sets TopicInfo::has_unknown_partitions.
+  void index_topic(const control::Topic& topic, std::size_t max_command_size);
   void mark_unknown_partitions();
   // Unlike is_unavailable, it is false for a node whose connections a takeover has reset.
   bool is_offline(NodeId node) const;
@@ -148,6 +149,9 @@ class KafkaBackend final : public kafka::Backend {
   std::map<NodeId, MonotonicTime> failover_deadlines_;
   std::uint64_t failover_generation_ = 0;
   std::map<TopicId, kafka::TopicInfo> topics_;
+  // What topics_ was derived from.
+  decltype(control::ClusterMetadata::topics) indexed_topics_;
+  std::pair<std::size_t, FormatVersion> indexed_limits_;
   // The keys are the names in topics_.
   absl::flat_hash_map<std::string_view, const kafka::TopicInfo*> topics_by_name_;
   // The groups whose leaders the agent is about to be asked to refresh.
@@ -164,7 +168,7 @@ class KafkaBackend final : public kafka::Backend {
   mutable MonotonicTime cache_check_time_ = load_start_time_;
   mutable std::uint64_t cache_expiry_count_ = 0;
   bool is_redirecting_ = false;
-  bool has_recompressing_topic_ = false;
+  std::set<TopicId> recompressing_topics_;
 };
 
 }  // namespace vrlog::node

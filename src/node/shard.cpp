@@ -107,9 +107,11 @@ void Shard::handle_tick() {
 }
 
 void Shard::apply_metadata(std::shared_ptr<const control::ClusterMetadata> metadata) {
-  const bool has_deleted_topic =
-      std::ranges::any_of(view_.metadata->topics,
-                          [&](const auto& topic) { return !metadata->find_topic(topic.first); });
+  bool has_deleted_topic = false;
+  metadata->topics.for_each_difference(
+      view_.metadata->topics, [&](TopicId /*id*/, const auto* /*previous*/, const auto* topic) {
+        has_deleted_topic |= topic == nullptr;
+      });
   if (has_deleted_topic) {
     absl::erase_if(view_.leaders, [&](const auto& leader) {
       return metadata->is_topic_deleted(leader.first.topic);

@@ -8,7 +8,8 @@ namespace {
 
 constexpr std::size_t kHistoryFactor = 4;
 constexpr std::size_t kMinHistoryRecordCount = 256;
-constexpr std::size_t kMaxHistoryRecordCount = 8192;
+// It covers the creation of the largest topic, which is thus broadcast as deltas.
+constexpr std::size_t kMaxHistoryRecordCount = 32'768;
 
 std::size_t count_records(const MetadataDelta& delta) {
   return 1 + delta.nodes.size() + delta.topics.size() + delta.assignments.size() +

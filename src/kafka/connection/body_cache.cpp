@@ -3,7 +3,8 @@
 namespace vrlog::kafka {
 namespace {
 
-constexpr std::size_t kMaxCachedSize = std::size_t{4} << 20U;
+// It holds a Metadata response with all partitions of the largest cluster.
+constexpr std::size_t kMaxCachedSize = std::size_t{8} << 20U;
 // The pause is this multiple of the build's elapsed time, which grows with the machine's load.
 constexpr int kPauseFactor = 9;
 constexpr Duration kMaxPause = 2s;

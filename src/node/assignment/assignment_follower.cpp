@@ -43,7 +43,8 @@ void AssignmentFollower::apply_metadata(std::shared_ptr<const control::ClusterMe
   const bool was_registered = metadata_ && is_process_registered();
   const auto previous = std::exchange(metadata_, std::move(metadata));
   if (is_process_registered()) replicas_.get_context().disk_check_deadline.reset();
-  topic_names_.record_topics(*metadata_);
+  if (!previous || control::has_changed_topic(*previous, *metadata_))
+    topic_names_.record_topics(*metadata_);
   replicas_.update_willingness();
   if (!previous) replicas_.start_replicas();
   if (!previous || was_registered != is_process_registered() ||

@@ -4,6 +4,7 @@
 #include "control/metadata_format.h"
 #include "control/policy/health.h"
 #include "control/policy/permits.h"
+#include "control/primary/state_machine.h"
 #include "control_model/model_cluster.h"
 
 namespace vrlog::control {
@@ -207,6 +208,15 @@ class PartitionLimitsTest : public testing::Test {
   static constexpr FormatVersion kVersion = get_first_version(Feature::kPartitionLimits);
   ModelCluster cluster{3, 3};
 };
+
+TEST_F(PartitionLimitsTest, LargestTopicIsSentAsDeltas) {
+  ControlState state;
+  ASSERT_TRUE(state.apply_command({.deltas = cluster.view.take_changes(SIZE_MAX)}));
+  const MetadataVersion version = state.get_metadata().version;
+  add_topic(25'000);
+  ASSERT_TRUE(state.apply_command({.deltas = cluster.view.take_changes(SIZE_MAX)}));
+  EXPECT_FALSE(state.list_deltas(version).front().cluster_id);
+}
 
 TEST_F(PartitionLimitsTest, RiseWithTheFormatAndBlockARevert) {
   set_format_version(kVersion - 1);
