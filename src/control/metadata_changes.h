@@ -9,7 +9,7 @@ namespace vrlog::control {
 // Whether the versions differ in what applies to groups that for_each_changed_group may not report.
 bool affects_all_groups(const ClusterMetadata& previous, const ClusterMetadata& current);
 
-// Whether a topic was added, removed or redefined. Its assignments do not count.
+// Whether a topic was added, removed or redefined. A change of its assignments does not count.
 bool has_changed_topic(const ClusterMetadata& previous, const ClusterMetadata& current);
 
 // Calls callback for each group whose topic definition or assignment may have changed, with its

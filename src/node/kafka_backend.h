@@ -149,7 +149,7 @@ class KafkaBackend final : public kafka::Backend {
   std::map<NodeId, MonotonicTime> failover_deadlines_;
   std::uint64_t failover_generation_ = 0;
   std::map<TopicId, kafka::TopicInfo> topics_;
-  // What topics_ was derived from.
+  // The inputs from which topics_ was derived.
   decltype(control::ClusterMetadata::topics) indexed_topics_;
   std::pair<std::size_t, FormatVersion> indexed_limits_;
   // The keys are the names in topics_.
