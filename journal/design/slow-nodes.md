@@ -60,6 +60,26 @@ connection repairs a loss within one round trip, while a client's waits for a re
 | All six nodes delayed by 100 ms, 15 s | No node drained |
 | All six nodes lose 10% each way, 15 s | No node drained. Heartbeats exceeded `failure_timeout`, so views changed. |
 
+## Flapping on 426 machines
+
+Ten minutes with several rolls on noisy hosts had 251 declarations on 85 nodes. Each moves primaries and clients.
+
+| Declarations | Cause | Change |
+|---|---|---|
+| 114 | The first of a new process, on a node that had been slow. It led again at once, and was found 12 s later. | The verdict and the delay are in the machine's volatile memory, beside the witnesses. |
+| 52 | The same process again, 3 to 119 s after its return | The delay grows eightfold, not twofold. |
+| 85 | The first of a node. Half lasted over 30 s, so most were no single spikes. | None |
+
+The gain of neither change is measured. Passing the verdict in the takeover or through the peers would have needed a format. A longer detection
+for nodes just above the threshold was not built, because the logs lack the latencies to choose it by.
+
+Six times a draining primary found both other members slow, waited 5 s and left the group to a view change. All three had the same candidacy, and the
+protocol hands over only to a higher one. The holder of a permit now also hands over to a member without one, which cannot hand the group back.
+A node that stops without a permit still waits.
+
+The exemption of a loaded control primary needed 10 changes in 2 s, and a primary that is loaded enough makes fewer. One more timer in its
+loop made 2 of 7 seeds of its test fail. It now needs 5, and 9 of 9 pass.
+
 ## Remaining
 
 - TCP's retransmission counters (`8433a26`, removed by the next commit) gained nothing on one machine. They have not run on separate ones.
