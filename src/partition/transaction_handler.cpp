@@ -200,13 +200,12 @@ void TransactionHandler::stop_leading() {
 
 std::string TransactionHandler::find_revert_blocker(FormatVersion version) const {
   if (version >= kTransactionVersion) return {};
-  if (!get_table().open_offsets.empty() || !proposed_.empty())
-    return "an open transaction; stop the transactional producers";
-  if (get_table().end_offset <= context_.state.log.start_offset) return {};
-  return fmt::format(
-      "transactional records below offset={}; wait until retention has removed them, or delete the "
-      "records below that offset",
-      get_table().end_offset);
+  if (get_table().open_offsets.empty() && proposed_.empty() &&
+      get_table().end_offset <= context_.state.log.start_offset)
+    return {};
+  // Each change of this text sends a report to the control group, so it names no offset.
+  return "transactions; stop their producers, and delete their records or wait until retention has "
+         "removed them";
 }
 
 }  // namespace vrlog::partition

@@ -89,6 +89,6 @@ def test_deleted_topic_ends_its_transaction(shared_cluster):
 
 def test_transactional_records_block_a_revert(cluster):
     write_mixed_log(cluster, "events").commit_transaction(60)
-    wait_until(lambda: cluster.query_admin("cluster", "status")["stored_bytes"] > 0,
+    wait_until(lambda: cluster.list_partitions("events")[0]["stored_bytes"] > 0,
                "the partition's report")
     assert "transaction" in cluster.run_admin("upgrade", "revert", expected_status=1).stderr
