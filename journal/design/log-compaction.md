@@ -50,7 +50,8 @@ the keys are divided into slices, and the log is read once for each.
 
 ## What remains
 
-- A retry of a batch that has lost records is recognized by its CRC, like an expired one. KafkaJS sets new timestamps in each attempt, so its retry of such a batch is stored again.
+- A retry of a batch that has lost records is recognized by its CRC. KafkaJS sets new timestamps in each attempt, and also reuses sequences for other records, so another CRC
+  is ambiguous. The first version stored it, which restored a deleted key. It is now refused, and that producer needs a restart. A checksum without timestamps in the producer table would decide it.
 - A pass reads the whole partition, also where only a few bytes are new. The dirty ratio bounds that cost, and `max.compaction.lag.ms` does not.
 - A replica that cannot run is deleted after a comparison of its segments only. Its range files do not serve the repair of other members.
 

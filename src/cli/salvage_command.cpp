@@ -12,7 +12,11 @@ namespace {
 constexpr const char* kSizeLimitKey = "max.message.bytes";
 constexpr const char* kTimestampTypeKey = "message.timestamp.type";
 // The copy can be larger than its source, can have fewer replicas, and is written later.
-constexpr std::array kOmittedKeys{kTimestampTypeKey, "retention.bytes", "min.insync.replicas",
+// A compacted topic would refuse the records without a key from before its policy.
+constexpr std::array kOmittedKeys{kTimestampTypeKey,
+                                  "retention.bytes",
+                                  "min.insync.replicas",
+                                  "cleanup.policy",
                                   "message.timestamp.after.max.ms",
                                   "message.timestamp.before.max.ms"};
 // The limit of a new topic during the copy, because the source's may have been higher once. Every
@@ -43,6 +47,7 @@ Result<> prepare_target(KafkaClient& client, const Arguments& arguments, const J
   protocol::NewTopic topic{name, partition + 1, -1};
   Json config = source.at("config");
   config.update(source.value("enforced_retention", Json::object()));
+  if (config.value("cleanup.policy", "") == "compact") config["retention.ms"] = "-1";
   for (const char* key : kOmittedKeys) config.erase(key);
   config[kSizeLimitKey] = std::to_string(std::max(get_size_limit(source), kTemporarySizeLimit));
   for (const auto& [key, value] : config.items()) {

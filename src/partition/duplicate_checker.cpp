@@ -120,7 +120,15 @@ void DuplicateChecker::compare_records(const Result<Buffer>& stored) {
   // Compaction can have removed the original, or some of its records.
   if (!batch || batch->get_base_offset() != check.original.base_offset ||
       batch->get_record_count() != check.original.record_count) {
-    const bool has_expired = check.original.base_offset < context_.state.log.get_segment_start();
+    const LogState& log = context_.state.log;
+    const Offset offset = check.original.base_offset;
+    // Another CRC can be that of a retry with new timestamps, which would restore replaced values,
+    // or that of other records, which must not be acknowledged.
+    if (offset >= log.start_offset && offset < log.get_segment_start()) {
+      const bool is_equal = compare_crcs(check.original, check.batch) == Comparison::kEqual;
+      return finish_check(is_equal ? Comparison::kEqual : Comparison::kUnreadable);
+    }
+    const bool has_expired = offset < log.start_offset;
     return finish_check(has_expired ? compare_crcs(check.original, check.batch)
                                     : Comparison::kUnreadable);
   }

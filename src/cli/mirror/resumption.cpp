@@ -162,9 +162,14 @@ MirrorResult<ProgressMap> ProgressTracker::resume_partitions(const TopicSizes& t
         progress.promotion_count == context_.promotion_counts.at(id.topic))
       followed_retention_keys_.at(id.topic).merge(std::set(*progress.followed_retention_keys));
   }
+  // Only the comparison of its last record shows that such a partition is a copy of the source.
+  std::set<PartitionId> unproven_ids;
   for (const auto& [id, range] : target_ranges_) {
-    if (!resumed.contains(id))
+    if (!resumed.contains(id)) {
       resumed.emplace(id, TRY(attach_topic(id.topic, create_progress(id))));
+      if (resumed.at(id).anchor && context_.compacted_topics.contains(id.topic))
+        unproven_ids.insert(id);
+    }
     if (context_.options.should_renumber) continue;
     CopyProgress& progress = resumed.at(id);
     if (progress.is_renumbered(range.end - 1) || progress.source_offset != progress.target_end) {
@@ -177,7 +182,8 @@ MirrorResult<ProgressMap> ProgressTracker::resume_partitions(const TopicSizes& t
   }
   resumed = TRY(advance_progress(std::move(resumed)));
   for (const auto& [id, progress] : resumed) {
-    if (progress.target_end < target_ranges_.at(id).end) {
+    if (progress.target_end < target_ranges_.at(id).end ||
+        (unproven_ids.contains(id) && !identified_ids_.contains(id))) {
       return attach_topic(id.topic, make_missing_proof_error(id, target_ranges_.at(id)));
     }
     if (!context_.options.should_renumber && progress.source_offset < source_starts_.at(id))

@@ -204,6 +204,20 @@ TEST_F(CompactionTest, StoresNoRetryOfARemovedBatchAfterARestart) {
   EXPECT_THAT(read_log(), ElementsAre("2:b=1", "3:a=3"));
 }
 
+TEST_F(CompactionTest, StoresNoRetryWithNewTimestampsOfARemovedBatch) {
+  const BatchOptions options{.producer_id = 1, .producer_epoch = 0, .base_sequence = 0};
+  primary.append_batch(make_keyed_batch({"a=1"}, options, 1000));
+  append_texts({"a"});
+  compact_log();
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    const auto call =
+        primary.wait_for_reply(primary.submit_batch(make_keyed_batch({"a=1"}, options, 2000)));
+    ASSERT_EQ(call.get_outcome(), vsr::Outcome::kCompleted);
+    EXPECT_EQ(call.get_body().status, Status::kStorageError);
+  }
+  EXPECT_THAT(read_log(), ElementsAre("1:a"));
+}
+
 TEST_F(CompactionTest, CompactsInSlicesOfTheKeysOnANearlyFullDisk) {
   for (int index = 0; index < 400; ++index)
     append_texts({fmt::format("{:0200}={}", index % 200, index)});
