@@ -19,6 +19,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [baseline](measurements/baseline.md): figures of the first complete build.
 - [test-review-1.6](measurements/test-review-1.6.md): whether the tests that 1.6.0 changed are as strict as before.
 - [load-generator](design/load-generator.md): checking every record at full speed.
+- [dense-nodes](measurements/dense-nodes.md): idle cost and rolls of nodes with thousands of replicas.
 
 ## Replication
 
@@ -41,6 +42,8 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [forks](design/forks.md): finding forks that the protocol cannot see.
 - [metadata-lineage](design/metadata-lineage.md): a restored control group.
 - [verified-removal](design/verified-removal.md): removing a copy only after the others are read back.
+- [reboots](design/reboots.md): reboots beside an absent member, and what each rule costs.
+- [bug-4851-alternating-volumes](bugs/bug-4851-alternating-volumes.md): an intact volume that counted as restored.
 
 ## Storage
 
@@ -57,6 +60,10 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [block-parity](design/block-parity.md): repairing a compressed block that every replica has lost.
 - [segment-compression](design/segment-compression.md): compression across batches in layout 3.
 - [retention-clock](design/retention-clock.md): record ages that no clock jump changes.
+- [one-flush](design/one-flush.md): one flush before the acknowledgement, and the design that lost.
+- [record-rounds](design/record-rounds.md): the durable record of a view change in one round.
+- [write-once](design/write-once.md): writing large batches once, which is not built.
+- [log-compaction](design/log-compaction.md): compaction as a committed command.
 
 ## Latency, throughput and memory
 
@@ -71,6 +78,8 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [background-disk-work](design/background-disk-work.md): replay and deletion beside appends.
 - [rebuild-beside-appends](design/rebuild-beside-appends.md): what a rebuild costs the appends.
 - [memory-growth](measurements/memory-growth.md): memory that rose for hours.
+- [tail-reads](design/tail-reads.md): reads without an entry, and waits that consumers share.
+- [node-sizing](design/node-sizing.md): the shard count and buffers of a new node.
 
 ## Kafka clients
 
@@ -89,6 +98,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [kafka-metadata-barrier](design/kafka-metadata-barrier.md): answers from metadata that is behind.
 - [leader-epochs-of-recreated-topics](design/leader-epochs-of-recreated-topics.md): clients that follow a recreation.
 - [consumer-group-coordinator](design/consumer-group-coordinator.md): groups that survive a roll without a rebalance.
+- [transactions](design/transactions.md): the coordinator, and the defence against late requests.
 
 ## Control plane and operations
 
@@ -120,6 +130,8 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [format-5](design/format-5.md): the plan for formats 5 and 6.
 - [volumes](design/volumes.md): several disks in a node, and the old-disk rules for each.
 - [shard-count](design/shard-count.md): changing the shard count without a refill.
+- [fleet-roll](design/fleet-roll.md): a roll as replicated state.
+- [new-addresses](design/new-addresses.md): nodes that return with another IP address.
 
 ## Security
 
