@@ -48,6 +48,26 @@ the keys are divided into slices, and the log is read once for each.
 - Two tests expected the wrong thing: a pass whose records are all replaced writes no file, and the mirror packs a small topic into one last batch,
   which is never compacted.
 
+## Measurements
+
+One run each of the suite's `compaction*` cases, with a g++ release build of `ee56ddfc`. The machine had 32 cores and a load average near 100, so CPU times are
+inflated by shared caches and cores, and wall times and latencies mean little.
+
+| Measurement | Result | Target |
+|---|---|---|
+| 10 and 100 million distinct keys: CPU time for each key | 0.84 and 1.05 µs | About linear: met |
+| The same: memory added to the node | 60 and 59 MiB | 256 MiB: met |
+| Input for each CPU second, values of 100 and 1,000 hexadecimal digits, two updates of a key on average | 76 and 174 MB/s | 200 MB/s: **missed** |
+| Stored over live bytes, Zipf 0.99, default settings: mean and peak | 1.64 and 2.57 | 2: met by the mean, **missed** by the peak |
+| Append p99 over the steady one: during a pass, and in a roll with passes | 1.48 and 1.30, with no error or retry | Not decided: the steady p99 was 188 and 72 ms |
+
+The first version of the throughput case reported 330 and 789 MB/s. It used `vrlog-bench --keys`, which gives all records of a batch one key, so nearly nothing
+survived. That also made its live data 1.75 MB, below the 4 MiB at which a pass starts. Those figures are void.
+
+In a profile of the second read of 100 million keys, sorting the surviving offsets took 22% of the samples, and zstd about 35%. A bitmap has replaced the sort; its
+gain is not measured. The log is decompressed twice and its survivors compressed once, and no change here avoids that. The peak of the stored bytes cannot be below 2 with a dirty ratio of 0.5,
+because the pass starts at 2 and writes its output before it frees its input. A lower `min.cleanable.dirty.ratio` trades CPU time for it.
+
 ## What remains
 
 - A retry of a batch that has lost records is recognized by its CRC. KafkaJS sets new timestamps in each attempt, and also reuses sequences for other records, so another CRC

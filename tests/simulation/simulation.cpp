@@ -238,11 +238,17 @@ class Simulation {
     });
   }
 
-  void set_cleanup_policy(const std::string& policy) {
+  // Returns false if a revert, which the policy no longer blocked, has removed the feature.
+  bool set_cleanup_policy(const std::string& policy) {
+    bool is_set = false;
     cluster_.repeat_admin_call(
         "topic.alter",
         {{"name", kTopicName}, {"config", {{"cleanup.policy", policy}}}, {"force", true}},
-        [](const Result<json>& result) { return result.has_value(); });
+        [&](const Result<json>& result) {
+          is_set = result.has_value();
+          return is_set || result.error().code == ErrorCode::kInvalidArgument;
+        });
+    return is_set;
   }
 
   // Returns the start of the log and its records.
@@ -261,7 +267,7 @@ class Simulation {
       const auto [start, records] = read_log(history);
       CompactionChecker::check_replay(history.list_records(), records, start);
     }
-    set_cleanup_policy("compact,delete");
+    if (!set_cleanup_policy("compact,delete")) return;
     for (History& history : histories_) {
       const Duration deadline = world_.get_elapsed_time() + kProgressTimeout;
       while (

@@ -1,16 +1,33 @@
 #include "partition/compaction/range_builder.h"
 
 #include <algorithm>
-#include <boost/sort/spreadsort/integer_sort.hpp>
+#include <bit>
 
 namespace vrlog::partition {
+namespace {
+
+constexpr std::int64_t kWordBitCount = 64;
+
+}  // namespace
 
 void RangeBuilder::set_survivors(std::vector<Offset> offsets) {
   survivors_ = std::move(offsets);
-  boost::sort::spreadsort::integer_sort(
-      survivors_.begin(), survivors_.end(),
-      [](Offset offset, unsigned bit_count) { return offset.value >> bit_count; }, std::less{});
-  std::ranges::reverse(survivors_);
+  if (survivors_.empty()) return;
+  const auto [first, last] = std::ranges::minmax(survivors_);
+  const std::size_t word_count = ((last - first) / kWordBitCount) + 1;
+  if (word_count > survivors_.size()) {
+    std::ranges::sort(survivors_, std::greater{});
+    return;
+  }
+  // A comparison sort took a fifth of the second read of small records.
+  std::vector<std::uint64_t> words(word_count);
+  for (const Offset offset : survivors_)
+    words[(last - offset) / kWordBitCount] |= std::uint64_t{1} << ((last - offset) % kWordBitCount);
+  survivors_.clear();
+  for (std::int64_t index = 0; index < std::ssize(words); ++index) {
+    for (std::uint64_t word = words[index]; word != 0; word &= word - 1)
+      survivors_.push_back(last - ((index * kWordBitCount) + std::countr_zero(word)));
+  }
 }
 
 void RangeBuilder::skip_survivors(Offset offset) {
