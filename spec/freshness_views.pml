@@ -36,7 +36,8 @@ inline check_history() {
 inline add_holder(holders, log) {
   holders = holders | (1 << _pid & get_members(own_view));
   if
-  :: count_bits(holders) >= MAJORITY || is_prefix(log, committed_in[own_view]) ->
+  :: count_bits(holders & counted_holders) >= MAJORITY ||
+     is_prefix(log, committed_in[own_view]) ->
     committed_in[own_view] = committed_in[own_view] | log;
     holders = 0
   :: else
@@ -87,11 +88,6 @@ inline receive_prepare() {
 #define appears_in_view(r) \
   (view[r] >= own_view || ((r) == old_replica && !has_bit(reported_peers, _pid)))
 #define can_use_votes(v) (!has_bit(started_views, v) || may_be_restored(get_primary(v)))
-#ifdef FAULTY
-#define may_be_restored(r) ((r) == FAULTY)
-#else
-#define may_be_restored(r) 1
-#endif
 
 /* A vote counts toward a bare majority only once enough members other than the primary have the
  * view that a later boot of the voter must hear of it. Only a restore makes that matter. */
@@ -103,10 +99,11 @@ inline send_vote() {
   }
   if
   :: log_view[_pid] < own_view && is_member(_pid, own_view) && can_use_votes(own_view) &&
+     !excludes(_pid, get_primary(own_view)) &&
      (!is_old || is_view_primary || has_bit(reported_peers, get_primary(own_view))) ->
     vote_scope[get_slot(own_view, _pid)] =
       (counts_in_majority && (vote_count >= OBSERVER_COUNT || !may_be_restored(_pid)) ->
-         MAJORITY_SCOPE : STRICT_SCOPE);
+         MAJORITY_SCOPE : (is_covered -> COVERED_SCOPE : STRICT_SCOPE));
     vote_log[get_slot(own_view, _pid)] = entries[_pid];
     vote_rank[get_slot(own_view, _pid)] = log_view[_pid] * 8 + count_bits(entries[_pid])
   :: else
@@ -158,6 +155,7 @@ inline write_installed_log(log) {
     }
   :: else
   fi;
+  record_promise();
   acknowledge_log()
 }
 
@@ -179,7 +177,8 @@ inline install_log(log) {
 #define REPORT_COUNT MAJORITY
 #endif
 #define is_view_confirmed \
-  (count_bits(reported_peers & get_members(own_view)) >= REPORT_COUNT && own_view >= view_floor)
+  ((count_bits(reported_peers & get_members(own_view)) >= REPORT_COUNT || is_covered) && \
+   own_view >= view_floor)
 #if defined(BUG_UNPROVEN_REPLICA_LEADS_REPORTED_VIEW)
 #define may_lead_view 1
 #elif defined(WRONG_ATTESTATION)
@@ -195,7 +194,7 @@ inline install_log(log) {
 #endif
 /* A vote must echo the nonce of the primary's boot. */
 #define has_vote(r) \
-  (vote_scope[get_slot(own_view, r)] != NO_VOTE && \
+  (vote_scope[get_slot(own_view, r)] != NO_VOTE && !excludes(_pid, r) && \
    (!is_old || (r) == _pid || has_bit(reported_peers, r)))
 
 /* Any log that select_logs could return may be chosen, as if all higher ones had holes. */
@@ -213,7 +212,8 @@ inline select_log(voter) {
       :: has_vote(cursor) &&
          vote_rank[get_slot(own_view, cursor)] <= vote_rank[get_slot(own_view, voter)] ->
         lower_count++;
-        fresh_count = fresh_count + (vote_scope[get_slot(own_view, cursor)] == MAJORITY_SCOPE)
+        fresh_count = fresh_count + (vote_scope[get_slot(own_view, cursor)] == MAJORITY_SCOPE) +
+                      (vote_scope[get_slot(own_view, cursor)] == COVERED_SCOPE && counts_covered_vote)
       :: else
       fi
     }
@@ -231,7 +231,7 @@ inline select_log(voter) {
 inline receive_start_view(log) {
   d_step {
     is_idle && !is_normal[_pid] && !is_view_primary && has_bit(started_views, own_view) &&
-      !is_last_view && keeps_commit(log) &&
+      !is_last_view && keeps_commit(log) && !excludes(_pid, get_primary(own_view)) &&
       (log == last_log[own_view] || (log_view[_pid] < own_view && (is_fresh || !had_last_log))) &&
       (is_fresh || !is_member(_pid, own_view) || is_view_confirmed);
     install_log(log)
@@ -244,6 +244,7 @@ inline enter_epoch(v) {
     v < EPOCH_VIEW && is_idle && ends_epoch(committed_in[v % VIEW_COUNT]);
     replace_log(committed_in[v % VIEW_COUNT]);
     set_view(EPOCH_VIEW);
+    end_pairing();
     log_view[_pid] = own_view;
     is_normal[_pid] = is_fresh;
     assert(!has_bit(started_views, own_view) || first_log[own_view] == entries[_pid]);

@@ -11,10 +11,12 @@
 #include "node/schemas.h"
 #include "partition/partition.h"
 #include "partition/record_batch.h"
+#include "partition/transaction_table.h"
 #include "replica/history/replica_archive.h"
 #include "replica/transfer/messages.h"
 #include "storage/files.h"
 #include "storage/replica_files.h"
+#include "storage/segment/range_salvage.h"
 #include "storage/segment/salvage_reader.h"
 #include "storage/segment/segment_log.h"
 
@@ -29,21 +31,35 @@ Json encode_base64(std::optional<std::string_view> bytes) {
   return bytes ? Json(absl::Base64Escape(std::string(*bytes))) : Json();
 }
 
-Result<> print_records(Bytes batches, bool is_committed) {
-  return partition::for_each_record(batches, [&](const partition::Record& record) {
+Result<> print_batch(storage::BatchView batch, bool is_committed) {
+  if (batch.is_marker()) {
+    const bool is_abort = TRY(partition::parse_marker(batch)) == partition::Decision::kAbort;
+    print_line({{"type", is_abort ? "abort" : "commit"},
+                {"offset", batch.get_base_offset().value},
+                {"producer_id", batch.get_producer_id()}});
+    return {};
+  }
+  return partition::for_each_record(batch.get_bytes(), [&](const partition::Record& record) {
     Json headers = Json::array();
     for (const partition::RecordHeader& header : record.headers) {
       headers.push_back(
           {{"key", encode_base64(header.key)}, {"value", encode_base64(header.value)}});
     }
-    print_line({{"type", "record"},
-                {"offset", record.offset.value},
-                {"is_committed", is_committed},
-                {"timestamp", record.timestamp},
-                {"key", encode_base64(record.key)},
-                {"value", encode_base64(record.value)},
-                {"headers", headers}});
+    Json line({{"type", "record"},
+               {"offset", record.offset.value},
+               {"is_committed", is_committed},
+               {"timestamp", record.timestamp},
+               {"key", encode_base64(record.key)},
+               {"value", encode_base64(record.value)},
+               {"headers", headers}});
+    if (batch.is_transactional()) line["producer_id"] = batch.get_producer_id();
+    print_line(line);
   });
+}
+
+Result<> print_records(Bytes batches, bool is_committed) {
+  while (const auto batch = storage::take_batch(batches)) TRY(print_batch(*batch, is_committed));
+  return {};
 }
 
 // Returns the checkpoint's end offset.
@@ -81,7 +97,8 @@ class RecordPrinter {
     io::Disk& disk = io::get_linux_disk();
     const std::vector<storage::ListedSegment> segments =
         TRY(storage::list_segments(disk, directory));
-    if (!segments.empty()) position_ = segments.front().base_offset;
+    TRY(print_range_files(directory, group));
+    if (!segments.empty() && !position_) position_ = segments.front().base_offset;
     storage::SalvageReader reader(directory, group);
     while (position_) {
       const Buffer batches = TRY(reader.read_range(disk, {*position_, end}));
@@ -125,6 +142,24 @@ class RecordPrinter {
   }
 
  private:
+  Result<> print_range_files(const std::string& directory, GroupId group) {
+    io::Disk& disk = io::get_linux_disk();
+    const auto files = TRY(storage::list_newest_range_files(disk, directory));
+    if (files.empty()) return {};
+    print_line({{"type", "compacted"},
+                {"start_offset", files.front().start.value},
+                {"end_offset", files.back().end.value}});
+    for (position_ = files.front().start; position_ < files.back().end;) {
+      const auto range =
+          TRY(storage::salvage_range_files(disk, directory, group, files, *position_));
+      if (range.damage_end) skip_to_offset(*range.damage_end);
+      TRY(print_records(range.batches, true));
+      position_ = range.batches.empty() ? range.damage_end.value_or(files.back().end)
+                                        : storage::find_end_offset(range.batches);
+    }
+    return {};
+  }
+
   Result<> print_batches(Bytes batches, bool is_committed) {
     // Without a checkpoint, the segments overlap the other sources.
     if (position_) batches = batches.subspan(storage::measure_batches_before(batches, *position_));

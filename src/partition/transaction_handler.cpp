@@ -120,7 +120,7 @@ Status TransactionHandler::execute_update(const TransactionUpdate& update) {
           build_marker(update.producer_id, producer.position.epoch, *decision,
                        std::max(context_.loop.get_wall_time().time_since_epoch(), 0ms).count()));
     }
-    producer.end_transaction(*decision);
+    producer.end_transaction(decision == Decision::kAbort);
     // Applying the marker has the same effect.
     if (has_records && producer.position == update.position) return Status::kOk;
   }
@@ -200,13 +200,12 @@ void TransactionHandler::stop_leading() {
 
 std::string TransactionHandler::find_revert_blocker(FormatVersion version) const {
   if (version >= kTransactionVersion) return {};
-  if (!get_table().open_offsets.empty() || !proposed_.empty())
-    return "an open transaction; stop the transactional producers";
-  if (get_table().end_offset <= context_.state.log.start_offset) return {};
-  return fmt::format(
-      "transactional records below offset={}; wait until retention has removed them, or delete the "
-      "records below that offset",
-      get_table().end_offset);
+  if (get_table().open_offsets.empty() && proposed_.empty() &&
+      get_table().end_offset <= context_.state.log.start_offset)
+    return {};
+  // Each change of this text sends a report to the control group, so it names no offset.
+  return "transactions; stop their producers, and delete their records or wait until retention has "
+         "removed them";
 }
 
 }  // namespace vrlog::partition

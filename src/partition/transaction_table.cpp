@@ -7,14 +7,6 @@
 namespace vrlog::partition {
 namespace {
 
-Result<Decision> parse_marker(BatchView batch) {
-  Decision decision = Decision::kAbort;
-  TRY(for_each_record(batch.get_bytes(), [&](const Record& record) {
-    if (record.key.value_or("").ends_with('\1')) decision = Decision::kCommit;
-  }));
-  return decision;
-}
-
 auto find_first_range(std::span<const AbortedRange> ranges, Offset start) {
   return std::ranges::lower_bound(ranges, start, {}, &AbortedRange::marker_offset);
 }
@@ -33,6 +25,14 @@ Buffer build_marker(std::int64_t producer_id, std::int16_t epoch, Decision decis
                      {.producer_id = producer_id,
                       .producer_epoch = epoch,
                       .attributes = storage::kTransactionalBit | storage::kControlBit});
+}
+
+Result<Decision> parse_marker(BatchView batch) {
+  Decision decision = Decision::kAbort;
+  TRY(for_each_record(batch.get_bytes(), [&](const Record& record) {
+    if (record.key.value_or("").ends_with('\1')) decision = Decision::kCommit;
+  }));
+  return decision;
 }
 
 bool is_aborted(BatchView batch, std::span<const AbortedRange> ranges) {
@@ -81,7 +81,7 @@ Result<> TransactionTable::apply_batch(BatchView batch, LogTime log_time) {
   const Decision decision = TRY(parse_marker(batch));
   const Offset first_offset = *std::exchange(producer.first_offset, std::nullopt);
   open_offsets.erase(first_offset);
-  producer.end_transaction(decision);
+  producer.end_transaction(decision == Decision::kAbort);
   producer.change_time = log_time;
   if (decision == Decision::kAbort) {
     aborted_ranges.push_back(

@@ -6,9 +6,10 @@
 namespace vrlog::vsr {
 namespace {
 
-// format::decode_legacy_problem matches these two.
+// format::decode_legacy_problem matches these.
 constexpr const char* kLearnerWaitReason = "it needs a primary to follow";
 constexpr const char* kLostWritesPrefix = "its WAL has lost writes";
+constexpr const char* kAttestationPrefix = "it cannot vote: ";
 
 }  // namespace
 namespace {
@@ -62,6 +63,10 @@ ReplicaStatus Replica::get_status() const {
                                       fmt::join(status.awaited_nodes, ", "));
     return status;
   }
+  if (awaits_partner()) {
+    status.awaited_nodes = {pairing_.partner};
+    return status;
+  }
   for (const Peer& peer : peers_) {
     if (peer.member_incarnation && !peer.is_connected_member()) {
       status.awaited_nodes.push_back(peer.node);
@@ -78,6 +83,7 @@ ReplicaStatus Replica::get_status() const {
 // Returns nothing unless the reachable members would form a quorum if all of them were fresh.
 std::vector<NodeId> Replica::list_unproven_nodes() const {
   if (!is_member() || get_fork()) return {};
+  if (awaits_partner()) return {identity_.node};
   const bool is_unproven = needs_freshness_proof() && !is_restored();
   if (is_unproven && (needs_epoch_confirmation() || !current_.awaited_next_members.empty())) {
     return {identity_.node};
@@ -138,6 +144,13 @@ std::string Replica::describe_wait(ReplicaProblem& problem) const {
     return "its committed log differs from a peer's, so it has stopped";
   }
   if (is_disk_stalled()) return "a disk write has not completed";
+  if (awaits_partner()) {
+    problem = ReplicaProblem::kAwaitsAttestation;
+    return fmt::format(
+        "{}while a member was absent, it promised to form no majority without node {}: it needs "
+        "that node, or `vrlog node attest-disk {}`",
+        kAttestationPrefix, pairing_.partner, identity_.node);
+  }
   // The log of a failed primary is no longer needed: the replica then waits for the next view.
   if (has_holes() || (!suspects_primary() && list_unproven_nodes().empty())) {
     if (fetcher_.needs_state_transfer()) return "it needs a state transfer";
@@ -174,11 +187,12 @@ std::string Replica::describe_wait(ReplicaProblem& problem) const {
     return kLearnerWaitReason;
   }
   if (const std::vector<NodeId> nodes = list_unproven_nodes(); !nodes.empty()) {
+    const bool is_unproven = std::ranges::count(nodes, identity_.node) > 0;
+    if (is_unproven) problem = ReplicaProblem::kAwaitsAttestation;
     return fmt::format(
-        "the disks of nodes [{}] may be old copies: it needs one more intact member, or `vrlog "
-        "node "
-        "attest-disk` if they were not restored",
-        fmt::join(nodes, ", "));
+        "{}the disks of nodes [{}] may be old copies: it needs one more intact member, or `vrlog "
+        "node attest-disk {}` if they were not restored",
+        is_unproven ? kAttestationPrefix : "", fmt::join(nodes, ", "), fmt::join(nodes, " "));
   }
   if (const std::vector<NodeId> nodes = list_unobserved_voters(peers_, membership_);
       !nodes.empty()) {

@@ -26,6 +26,7 @@ node::NodeOptions generate_node_options(Profile profile, Random& random) {
   options.digest_interval = choose_value<Duration>(random, {500ms, 60s});
 
   options.replica.boot_wait = choose_value<Duration>(random, {100ms, 2s});
+  if (options.digest_interval < 1s) options.replica.pairing_delay = 200ms;
   options.replica.offset_block_size = choose_value(random, {16, 256, 1 << 20});
   options.replica.max_pipeline_size = choose_value(random, {2 << 10, 8 << 20});
   options.replica.fetch_window_size = choose_value(random, {256, 4 << 10});
@@ -89,8 +90,13 @@ Plan generate_plan(std::uint64_t seed, Random& random) {
     if (random.generate_bool(0.3)) plan.node.data_directories.emplace_back("/disk-3");
     plan.node.format_versions.max = format::kSupportedVersions.max;
   }
+  // A seed that is a multiple of 4 ends with a revert, which transactional records block.
+  if (seed % 4 == 1) {
+    plan.transactional_producer_count = random.generate_between(1, 3);
+    plan.node.format_versions.max = format::kSupportedVersions.max;
+  }
   if (seed % 5 == 3) {
-    plan.is_compacted = plan.node.control.allows_compaction = true;
+    plan.is_compacted = true;
     plan.node.format_versions.max = format::kSupportedVersions.max;
     plan.node.segments.compaction_memory_size = choose_value(random, {512, 1 << 20});
     plan.node.segments.range_file_size = choose_value(random, {1 << 10, 8 << 10, 1 << 20});

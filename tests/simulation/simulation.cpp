@@ -5,6 +5,7 @@
 #include "fault_injector.h"
 #include "group_member.h"
 #include "small_disks.h"
+#include "transaction_workload.h"
 #include "workload.h"
 
 namespace vrlog::simulation {
@@ -93,9 +94,10 @@ class Simulation {
   }
 
   void create_cluster() {
-    const FormatVersion version = random_.generate_bool(0.7) && !plan_.is_compacted
-                                      ? get_old_version(plan_.node)
-                                      : plan_.node.format_versions.max;
+    const FormatVersion version =
+        random_.generate_bool(0.7) && !plan_.is_compacted && plan_.transactional_producer_count == 0
+            ? get_old_version(plan_.node)
+            : plan_.node.format_versions.max;
     cluster_.repeat_admin_call("cluster.init",
                                {{"control_nodes", {1, 2, 3}}, {"format_version", version.value}},
                                is_created);
@@ -125,13 +127,12 @@ class Simulation {
     return {client_loop_, random_, cluster_.list_kafka_addresses(), history};
   }
 
-  TopicId query_topic_id() {
+  TopicId query_topic_id(std::string_view name = kTopicName) {
     TopicId topic;
-    cluster_.repeat_admin_call("topic.describe", {{"name", kTopicName}},
-                               [&](const Result<json>& result) {
-                                 if (result) result->at("topic_id").get_to(topic.value);
-                                 return result.has_value();
-                               });
+    cluster_.repeat_admin_call("topic.describe", {{"name", name}}, [&](const Result<json>& result) {
+      if (result) result->at("topic_id").get_to(topic.value);
+      return result.has_value();
+    });
     return topic;
   }
 
@@ -149,6 +150,18 @@ class Simulation {
     for (std::uint32_t index = 0; index < plan_.group_member_count; ++index) {
       members_.emplace_back(make_client_context(histories_.front()), group_history_);
     }
+    if (plan_.transactional_producer_count > 0) start_transactions();
+  }
+
+  void start_transactions() {
+    cluster_.repeat_admin_call("topic.create",
+                               {{"name", kLedgerTopicName},
+                                {"partitions", kLedgerPartitionCount},
+                                {"replicas", plan_.replica_count},
+                                {"config", {{"retention.ms", "-1"}}}},
+                               is_created);
+    cluster_.get_logs().set_last_permanent_topic(query_topic_id(kLedgerTopicName));
+    transactions_.emplace(world_, plan_, make_client_context(histories_.front()));
   }
 
   void append_batches() {
@@ -185,8 +198,7 @@ class Simulation {
   void send_first_requests() {
     if (random_.generate_bool(0.3)) random_.choose_element(producers_).append_batch();
     if (!consumers_.empty() || !random_.generate_bool(0.3)) return;
-    consumers_.emplace_back(make_client_context(random_.choose_element(histories_)),
-                            plan_.retention_size > 0, 0.2);
+    consumers_.emplace_back(make_client_context(random_.choose_element(histories_)), plan_, 0.2);
   }
 
   void wait_until_healthy() {
@@ -206,6 +218,7 @@ class Simulation {
       CHECK(world_.run_until([&] { return member.is_finished(); }, kProgressTimeout),
             "no progress: a group member cannot commit; {}", member.get_last_failure());
     }
+    if (transactions_) transactions_->check_recovery();
     consumers_.clear();
     injector_.finish_decommission();
     for (History& history : histories_) {
@@ -225,11 +238,17 @@ class Simulation {
     });
   }
 
-  void set_cleanup_policy(const std::string& policy) {
+  // Returns false if a revert, which the policy no longer blocked, has removed the feature.
+  bool set_cleanup_policy(const std::string& policy) {
+    bool is_set = false;
     cluster_.repeat_admin_call(
         "topic.alter",
         {{"name", kTopicName}, {"config", {{"cleanup.policy", policy}}}, {"force", true}},
-        [](const Result<json>& result) { return result.has_value(); });
+        [&](const Result<json>& result) {
+          is_set = result.has_value();
+          return is_set || result.error().code == ErrorCode::kInvalidArgument;
+        });
+    return is_set;
   }
 
   // Returns the start of the log and its records.
@@ -248,7 +267,7 @@ class Simulation {
       const auto [start, records] = read_log(history);
       CompactionChecker::check_replay(history.list_records(), records, start);
     }
-    set_cleanup_policy("compact,delete");
+    if (!set_cleanup_policy("compact,delete")) return;
     for (History& history : histories_) {
       const Duration deadline = world_.get_elapsed_time() + kProgressTimeout;
       while (
@@ -321,6 +340,7 @@ class Simulation {
   std::deque<Consumer> consumers_;
   GroupHistory group_history_{plan_.partition_count};
   std::deque<GroupMember> members_;
+  std::optional<TransactionWorkload> transactions_;
 };
 
 }  // namespace

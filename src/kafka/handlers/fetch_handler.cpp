@@ -25,6 +25,9 @@ constexpr std::uint32_t kWaitExtensionMs = 10'000;
 // How long a partition without known offsets can delay the others before it gets an error. It
 // covers a change of primary.
 constexpr Duration kMaxOffsetsWait = 1s;
+// How long FENCED_LEADER_EPOCH waits for this node to learn the new leader.
+constexpr Duration kMaxLeaderWait = 500ms;
+constexpr Duration kLeaderPollInterval = 5ms;
 constexpr Duration kBudgetRetryInterval = 5ms;
 // A longer wait closes stalled clients. Reads in progress can fill the budget for a shorter time.
 constexpr Duration kMaxBudgetWait = 200ms;
@@ -53,6 +56,7 @@ class FetchOperation final : public FetchWaits::Listener,
         waits_(call->get_connection().get_fetch_waits()),
         wait_token_(call->get_connection().get_session().nonce),
         max_wait_ms_(std::clamp(request.max_wait_ms, 0, kMaxWaitMs)),
+        isolation_(context_.choose_isolation(request.isolation_level)),
         min_size_(request.min_bytes),
         max_size_(std::clamp<std::int64_t>(request.max_bytes, 1, context_.options.max_fetch_size)) {
     // Cursors point to the elements, so the vectors must not grow.
@@ -65,7 +69,7 @@ class FetchOperation final : public FetchWaits::Listener,
   }
 
   void start_queries() {
-    waits_.set_listener(weak_from_this());
+    waits_.set_listener(weak_from_this(), isolation_);
     for (Cursor& cursor : cursors_) {
       waits_.get_validations().record_fetch(cursor.group, cursor.client_epoch);
       if (is_long_poll() && adopt_wait(cursor)) continue;
@@ -177,6 +181,18 @@ class FetchOperation final : public FetchWaits::Listener,
     cursor.offsets = offsets;
     cursor.result->high_watermark = cursor.result->last_stable_offset = offsets.end_offset.value;
     cursor.result->log_start_offset = offsets.start_offset.value;
+    if (!offsets.transactions) return;
+    cursor.result->high_watermark = offsets.transactions->high_watermark.value;
+    cursor.result->last_stable_offset = offsets.transactions->stable_offset.value;
+  }
+
+  // A range can span several replies, and an entry without its batches does no harm.
+  static void add_aborted_ranges(Cursor& cursor, std::span<const partition::AbortedRange> ranges) {
+    std::vector<AbortedTransaction>& aborted = cursor.result->aborted_transactions;
+    for (const partition::AbortedRange& range : ranges) {
+      if (cursor.chunks.empty() || range.first_offset >= cursor.offset)
+        aborted.push_back({range.producer_id, range.first_offset.value});
+    }
   }
 
   bool adopt_wait(Cursor& cursor) {
@@ -191,7 +207,8 @@ class FetchOperation final : public FetchWaits::Listener,
                       {.offset = cursor.offset,
                        .max_size = static_cast<std::uint32_t>(max_size),
                        .max_wait_ms = max_wait_ms_ + kWaitExtensionMs,
-                       .wait_token = wait_token_},
+                       .wait_token = wait_token_,
+                       .isolation = isolation_},
                       cursor.offsets, get_index(cursor), context_.get_coarse_time());
   }
 
@@ -200,7 +217,8 @@ class FetchOperation final : public FetchWaits::Listener,
         .offset = cursor.offset,
         .max_size = static_cast<std::uint32_t>(max_size),
         .min_size = step == Step::kQuery && !is_long_poll() ? 0U : 1U,
-        .wait_token = wait_token_};
+        .wait_token = wait_token_,
+        .isolation = isolation_};
     auto on_reply = [self = shared_from_this(), &cursor, step](vsr::Reply reply) {
       self->handle_reply(cursor, step, std::move(reply));
     };
@@ -220,6 +238,8 @@ class FetchOperation final : public FetchWaits::Listener,
     }
     partition::FetchReply body;
     KafkaError error = parse_read_reply(reply, cursor.client_epoch, body);
+    std::vector<partition::AbortedRange> aborted_ranges;
+    if (body.transactions) aborted_ranges = std::exchange(body.transactions->aborted_ranges, {});
     if (error == kNoError || error == kOffsetOutOfRange)
       history_->record_offsets(cursor.group, body, now);
     if (!call_->is_active()) return;
@@ -233,9 +253,13 @@ class FetchOperation final : public FetchWaits::Listener,
     // another log. If records advance it meanwhile, librdkafka sees a truncation and skips others.
     if (cursor.client_epoch >= 0 && cursor.client_epoch < body.leader_epoch.value &&
         (cursor.offset != body.end_offset || !cursor.chunks.empty())) {
-      error = kFencedLeaderEpoch;
       cursor.chunks.clear();
       context_.backend.expect_leader_epoch(cursor.group, body.leader_epoch);
+      if (error == kNoError && is_long_poll()) {
+        set_offsets(cursor, body);
+        return fenced_cursors_.push_back(&cursor);
+      }
+      error = kFencedLeaderEpoch;
     }
     FetchPartitionResponse& result = *cursor.result;
     if (error == kNoError || error == kOffsetOutOfRange) set_offsets(cursor, body);
@@ -248,6 +272,7 @@ class FetchOperation final : public FetchWaits::Listener,
       (cursor.offset < body.end_offset ? readable_cursors_ : idle_cursors_).push_back(&cursor);
       return;
     }
+    add_aborted_ranges(cursor, aborted_ranges);
     if (error == kNoError && add_records(cursor, std::move(reply.data)) &&
         cursor.offset >= body.end_offset) {
       idle_cursors_.push_back(&cursor);
@@ -301,7 +326,7 @@ class FetchOperation final : public FetchWaits::Listener,
       // A read for the last few percent would mostly return a batch that does not fit.
       if (free_size <= max_size_ / 16) return;
       std::int64_t size = std::min(cursor.remaining_size, free_size);
-      const std::int64_t record_count = cursor.result->high_watermark - cursor.offset.value;
+      const std::int64_t record_count = cursor.offsets.end_offset - cursor.offset;
       const std::optional<std::int64_t> estimate =
           history_->estimate_read_size(cursor.group.topic, record_count, size);
       const std::int64_t expected_size =
@@ -359,9 +384,26 @@ class FetchOperation final : public FetchWaits::Listener,
     send_response();
   }
 
+  // librdkafka backs off for 500 ms unless the error's hint or its next Metadata response has the
+  // new epoch, so the error waits until this node knows that. Meanwhile other records are sent.
+  void report_fenced_cursors(bool is_wait_over) {
+    const MonotonicTime now = loop_.get_monotonic_time();
+    std::erase_if(fenced_cursors_, [&](Cursor* cursor) {
+      const GroupId group = cursor->group;
+      const LeaderEpoch epoch = cursor->offsets.leader_epoch;
+      const bool is_due = is_wait_over ||
+                          context_.backend.describe_partition(group).leader_epoch >= epoch ||
+                          now >= history_->record_fence(group, epoch, now) + kMaxLeaderWait;
+      if (is_due) set_error(group, kFencedLeaderEpoch, *cursor->result);
+      return is_due;
+    });
+  }
+
   void advance_operation() {
     if (!call_->is_active()) return;
     const Duration age = loop_.get_monotonic_time() - start_time_;
+    const Duration max_wait = std::chrono::milliseconds(max_wait_ms_);
+    report_fenced_cursors(age >= max_wait);
     // Request order decides which partitions are read, so reads wait for all offsets.
     if (!readable_cursors_.empty() && query_count_ > 0 && age < query_timeout_) {
       return schedule_advance_after(query_timeout_ - age);
@@ -369,7 +411,6 @@ class FetchOperation final : public FetchWaits::Listener,
     start_reads();
     if (read_count_ > 0) return;
     if (!readable_cursors_.empty() && record_size_ == 0) return wait_for_budget();
-    const Duration max_wait = std::chrono::milliseconds(max_wait_ms_);
     const bool has_result = should_stop_waiting_ || record_size_ > 0;
     const bool is_due = should_stop_waiting_ || record_size_ >= min_size_ || age >= max_wait ||
                         !readable_cursors_.empty();
@@ -381,7 +422,9 @@ class FetchOperation final : public FetchWaits::Listener,
     for (Cursor* cursor : std::exchange(idle_cursors_, {})) {
       start_wait(*cursor, std::min(cursor->remaining_size, max_size_ - record_size_));
     }
-    if (!is_due) schedule_advance_after(max_wait - age);
+    if (is_due) return;
+    schedule_advance_after(
+        std::min(max_wait - age, fenced_cursors_.empty() ? max_wait : kLeaderPollInterval));
   }
 
   // Starts a wait at the offset that the next Fetch will name, if that is the end of the log.
@@ -447,6 +490,7 @@ class FetchOperation final : public FetchWaits::Listener,
   const std::uint64_t wait_token_;
   const MonotonicTime start_time_ = loop_.get_monotonic_time();
   const std::uint32_t max_wait_ms_;
+  const partition::Isolation isolation_;
   const std::int64_t min_size_;
   std::int64_t max_size_;
 
@@ -455,6 +499,8 @@ class FetchOperation final : public FetchWaits::Listener,
   // Cursors with no request in progress, which have unread records or are at the end of the log.
   std::vector<Cursor*> readable_cursors_;
   std::vector<Cursor*> idle_cursors_;
+  // Cursors with a stale epoch that have not got their error yet. They get no records.
+  std::vector<Cursor*> fenced_cursors_;
   // The lowest index of a cursor that has records, and of one in the current round of reads.
   std::size_t first_filled_index_ = SIZE_MAX;
   std::size_t first_read_index_ = SIZE_MAX;

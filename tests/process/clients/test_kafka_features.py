@@ -231,10 +231,10 @@ def test_deletes_group_with_its_offsets(shared_cluster, topic):
 
 
 @pytest.mark.parametrize("new_topic, expected_code", [
-    (NewTopic("compacted", 1, 3, config={"cleanup.policy": "compact"}), KafkaError.INVALID_CONFIG),
+    (NewTopic("compacted", 1, 3, config={"cleanup.policy": "compost"}), KafkaError.INVALID_CONFIG),
     (NewTopic("misspelled", 1, 3, config={"retension.ms": "1"}), KafkaError.INVALID_CONFIG),
     (NewTopic("five-replicas", 1, 5), KafkaError.INVALID_REPLICATION_FACTOR),
-    (NewTopic("two-replicas", 1, 2), KafkaError.INVALID_REPLICATION_FACTOR),
+    (NewTopic("four-replicas", 1, 4), KafkaError.INVALID_REPLICATION_FACTOR),
     (NewTopic("../path", 1, 3), KafkaError.TOPIC_EXCEPTION),
 ])
 def test_refuses_unsupported_topics(shared_cluster, new_topic, expected_code):
@@ -242,8 +242,9 @@ def test_refuses_unsupported_topics(shared_cluster, new_topic, expected_code):
     assert get_error_code(admin.create_topics([new_topic])[new_topic.topic].result) == expected_code
 
 
-def test_refuses_transactions(shared_cluster):
-    producer = Producer({"bootstrap.servers": shared_cluster.bootstrap, "transactional.id": "id"})
+def test_refuses_transactions_if_they_are_disabled(start_cluster):
+    cluster = start_cluster(1, enable_transactions="false")
+    producer = Producer({"bootstrap.servers": cluster.bootstrap, "transactional.id": "id"})
     assert (get_error_code(lambda: producer.init_transactions(60))
             == KafkaError.TRANSACTIONAL_ID_AUTHORIZATION_FAILED)
 
