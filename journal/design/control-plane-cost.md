@@ -37,6 +37,22 @@ plan is made on the loop, so that the operation ends.
 1.5.0 applies metadata of any size, but refuses every `topic alter` of a topic above 10,000 partitions, and was never run above 50,000.
 The higher limits therefore need format 8, and block a revert.
 
+## 100,000 partitions on 30 nodes
+
+One run of `e1399eac` on 32 vCPUs and tmpfs: `suite.fleet --nodes 30 --racks 3 --partitions 100000 --topic-size 1000 --profile default`, with 2,000 appends/s on one
+topic. The histories and `cluster verify` were clean. No earlier build accepts this size, so no change has a gain of its own, and the length of iterations was not measured.
+
+| | Result | Target |
+|---|---|---|
+| Creation, until all replicas are in sync | 32.7 s | 60 s |
+| Append p99; longest stall with no event | 1.2; 2.8 ms | |
+| The same beside scrapes of the control primary | 1.2; **6.4** ms | 2 ms more |
+| SIGKILL of the control primary: all nodes registered; stall of other nodes' partitions | 0.83 s; **344 ms** | Undisturbed |
+| Cold start: listening; then in sync | 1.9 s; **10.6 s** | 10 s |
+| Roll of ten nodes at a time: duration; p99; stall | 46 s; **152; 1,163 ms** | A stall of 50 ms |
+
+The roll made 600,000 view changes of replicas, and each node counted as down once. It was not profiled, so the control plane's share of the stalls is unknown.
+
 ## What still visits every group or replica on a loop
 
 - The last step of a Metadata response encodes all of it, and a throttled client's response is built in one step.

@@ -61,7 +61,9 @@ like an older version.
 
 A third run of 1,000 nodes reached my 75 s limit while it deleted its files, and I had cut off its output, so its result is unknown.
 
-## Open: a roll and 40,000 clients on one machine
+## A roll and 40,000 clients on one machine
+
+[Bug 415](../bugs/bug-415-control-plane-overload.md) has the cause and the fix of what follows.
 
 1,000 nodes with 10,000 partitions use 12 to 14 of 32 cores with no event, and their longest stall is then 21 to 30 ms.
 

@@ -93,3 +93,5 @@ The control role also moved five times, because the control nodes were in the fi
 over to the next one to be rolled. Three remedies are untested, since only a second full-size run could show
 their effect: a longer broadcast interval, no data primaries on the control primary, and a handover that
 prefers a node that has already been upgraded.
+
+A roll now [moves the role twice](../bugs/bug-415-control-plane-overload.md), and [large-clusters.md](../design/large-clusters.md) has the other remedies.
