@@ -109,7 +109,7 @@ TEST_F(Admin, ReportsActualValuesOfCreatedTopic) {
 }
 
 TEST_F(Admin, ReportsExistingTopicWhateverTheRequestedValues) {
-  EXPECT_EQ(create_topic({kTopic, 1, 2}), kTopicAlreadyExists);
+  EXPECT_EQ(create_topic({kTopic, 1, 4}), kTopicAlreadyExists);
 }
 
 TEST_F(Admin, ChangesNothingForAmbiguousRequests) {
