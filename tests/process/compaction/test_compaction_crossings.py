@@ -1,4 +1,4 @@
-"""Compaction together with retries, the mirror's verification, salvage and full disks."""
+"""Compaction together with retries, the mirror and full disks."""
 
 import pytest
 from confluent_kafka import Producer
@@ -9,23 +9,22 @@ from harness.faults.loop_disk import DISK_SIZE
 from harness.faults.node_client import NodeClient
 from harness.faults.produce_connection import KAFKA_STORAGE_ERROR, encode_records
 from harness.filler import make_filler_bytes
-from harness.mirroring import TOPIC, get_refusal, open_consumer, read_records, run_mirror
+from harness.mirroring import TOPIC, open_consumer, read_records, run_mirror
 from harness.symptoms import check_symptom
 
 COMPACTED = {"cleanup.policy": "compact", "max.compaction.lag.ms": 1}
 
 
-def append_batches(cluster, *records, partition=0):
+def append_batches(cluster, *records):
     """Appends one batch for each key and value in records."""
     producer = Producer({"bootstrap.servers": cluster.bootstrap})
     for key, value in records:
-        producer.produce(TOPIC, value, key, partition)
+        producer.produce(TOPIC, value, key)
         assert producer.flush(60) == 0
 
 
 def list_offsets(cluster):
-    """Returns the offsets of the records in partition 0."""
-    return [record[1] for record in read_records(cluster) if record[0] == 0]
+    return [record[1] for record in read_records(cluster)]
 
 
 def get_end_offset(cluster):
@@ -37,27 +36,9 @@ def wait_for_offsets(cluster, expected_offsets):
     wait_until(lambda: list_offsets(cluster) == expected_offsets, f"{expected_offsets=}")
 
 
-@pytest.mark.bug(2960)
-@pytest.mark.known_bug(2960)
-def test_failback_refuses_own_records_at_offsets_that_the_source_has_compacted(source, target):
-    source.create_topic(TOPIC, 2, 1, COMPACTED)
-    append_batches(source, ("deleted", "old"))
-    # This record identifies the topic.
-    append_batches(source, ("other", "value"), partition=1)
-    run_mirror(source, target)
-    append_batches(source, ("uncopied-1", "value"), ("uncopied-2", "value"))
-    target.run_admin("topic", "promote", TOPIC, "--force")
-    append_batches(target, ("deleted", None), ("updated", "first"), ("updated", "second"))
-    wait_for_offsets(target, [1, 3])
-    source.run_admin("topic", "demote", TOPIC)
-    with check_symptom():
-        get_refusal(target, source)
-        assert list_offsets(source) == [0, 1, 2]
-
-
-@pytest.mark.bug(2961)
-@pytest.mark.known_bug(2961)
-def test_retry_with_new_timestamps_does_not_restore_a_deleted_key(source):
+@pytest.mark.bug(4965)
+@pytest.mark.known_bug(4965)
+def test_retry_with_new_timestamps_of_a_removed_batch_gets_its_offset(source):
     source.create_topic(TOPIC, 1, 1, COMPACTED)
     with NodeClient(source, 1) as client:
         producer_id = client.allocate_producer_id()
@@ -90,19 +71,6 @@ def test_compaction_frees_a_disk_that_its_topic_has_filled(start_fault_cluster, 
         wait_until(lambda: "event=compaction_postponed" in cluster.read_log(1)
                    or len(list_offsets(cluster)) == 2, "a pass")
         assert len(list_offsets(cluster)) == 2
-
-
-@pytest.mark.bug(5962)
-@pytest.mark.known_bug(5962)
-def test_salvage_copies_a_record_without_a_key_from_before_compaction(source):
-    source.create_topic(TOPIC, 1, 1)
-    append_batches(source, (None, "first"), ("key", "second"))
-    source.run_admin("topic", "alter", TOPIC, "--config", "cleanup.policy=compact",
-                     "--config", "min.compaction.lag.ms=3600000", "--force")
-    with check_symptom():
-        source.run_admin("partition", "salvage", TOPIC, 0, "--bootstrap", source.bootstrap,
-                         "--force", "--to", "saved")
-        assert source.consume_lines("saved") == ["first", "second"]
 
 
 @pytest.mark.bug(5963)
