@@ -1,0 +1,52 @@
+"""Requests that reach a coordinator after their client has abandoned the connection."""
+
+import pytest
+
+from harness.commands import wait_until
+from harness.scenarios.transaction_requests import (
+    AddOffsetsRequest, EndRequest, call_until_success, initialize_producer, make_offset_commit)
+from harness.symptoms import check_symptom
+
+
+@pytest.mark.parametrize("is_first_attempt_applied", [
+    False, pytest.param(True, marks=[pytest.mark.known_bug(2970), pytest.mark.bug(2970)])])
+def test_late_offset_commit_joins_no_transaction(start_fault_cluster, connect_client,
+                                                 is_first_attempt_applied):
+    """A client retries an applied TxnOffsetCommit if a failover has hidden its outcome."""
+    cluster = start_fault_cluster(1, 2, 1)
+    client, abandoned_client = connect_client(cluster, 1), connect_client(cluster, 1)
+    producer = initialize_producer(client, "billing")
+    aborted_commit = make_offset_commit(producer, "group", partition=0, offset=7)
+    call_until_success(client, AddOffsetsRequest(*producer, "group"))
+    if is_first_attempt_applied:
+        call_until_success(abandoned_client, aborted_commit)
+    call_until_success(client, EndRequest(*producer, False))
+
+    call_until_success(client, AddOffsetsRequest(*producer, "group"))
+    abandoned_client.call_api(aborted_commit)
+    call_until_success(client, make_offset_commit(producer, "group", partition=1, offset=3))
+    call_until_success(client, EndRequest(*producer, True))
+    wait_until(lambda: client.fetch_committed_offset("group", partition=1) == (0, 3), "the commit")
+    result = client.fetch_committed_offset("group", partition=0)
+    with check_symptom():
+        assert result == (0, -1)
+
+
+@pytest.mark.parametrize("has_successor_committed", [
+    False, pytest.param(True, marks=[pytest.mark.known_bug(2971), pytest.mark.bug(2971)])])
+def test_retry_of_commit_succeeds_after_fencing(start_fault_cluster, connect_client,
+                                                has_successor_committed):
+    def commit_transaction(producer):
+        call_until_success(client, AddOffsetsRequest(*producer, "group"))
+        call_until_success(client, make_offset_commit(producer, "group", partition=0, offset=1))
+        call_until_success(client, EndRequest(*producer, True))
+
+    client = connect_client(start_fault_cluster(1, 1, 1), 1)
+    fenced_producer = initialize_producer(client, "billing")
+    commit_transaction(fenced_producer)
+    successor = initialize_producer(client, "billing")
+    if has_successor_committed:
+        commit_transaction(successor)
+    response = client.call_api(EndRequest(*fenced_producer, True))
+    with check_symptom():
+        assert response.error_code == 0
