@@ -5,6 +5,32 @@
 #include <algorithm>
 
 namespace vrlog::control {
+namespace {
+
+// RollStep::previous_build_id is the build that "<binary_link>.previous" leads to. A passed check
+// sets both. They outlast their roll while that build is the node's predecessor, so that a
+// roll-back also covers earlier rolls to the same release.
+RollStep make_first_step(const FleetRoll& roll, const NodeInfo& node) {
+  const std::optional<RollStep>& stored = node.roll_step;
+  if (!stored || stored->previous_build_id != node.previous_build_id) return {.roll_id = roll.id};
+  return {.roll_id = roll.id,
+          .previous_build_id = stored->previous_build_id,
+          .baseline = stored->baseline};
+}
+
+// Whether something other than the roll has changed the node's build since its check.
+bool is_check_outdated(const RollStep& step, const NodeInfo& node) {
+  if (node.build_id == step.previous_build_id) return false;
+  return step.state == StepState::kChecked ||
+         (step.state == StepState::kUpgrading && node.build_id != step.build_id);
+}
+
+// A step has a process ID once the node has been told to upgrade, or runs the release.
+bool can_be_undone(const RollStep& step) {
+  return !step.previous_build_id.empty() && step.process_id != net::ProcessId{};
+}
+
+}  // namespace
 
 Result<> check_release_name(const std::string& release) {
   constexpr std::size_t kMaxSize = 100;
@@ -24,12 +50,16 @@ Result<> check_release_name(const std::string& release) {
 std::optional<RollStep> find_roll_step(const FleetRoll& roll, const NodeInfo& node) {
   if (node.state == NodeState::kDecommissioned) return std::nullopt;
   const std::optional<RollStep>& stored = node.roll_step;
-  if (stored && stored->roll_id == roll.id) return stored;
+  if (stored && stored->roll_id == roll.id) {
+    RollStep step = *stored;
+    if (!roll.is_roll_back() && is_check_outdated(step, node)) step.state = StepState::kUnchecked;
+    return step;
+  }
   // A node that joins after the end of a roll has no part in it.
   if (!roll.is_roll_back())
     return roll.phase == RollPhase::kComplete ? std::nullopt
-                                              : std::optional(RollStep{.roll_id = roll.id});
-  if (!stored || stored->roll_id != roll.undone_roll_id || stored->previous_build_id.empty())
+                                              : std::optional(make_first_step(roll, node));
+  if (!stored || stored->roll_id != roll.undone_roll_id || !can_be_undone(*stored))
     return std::nullopt;
   return RollStep{.roll_id = roll.id, .previous_build_id = stored->previous_build_id};
 }

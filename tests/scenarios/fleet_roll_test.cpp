@@ -32,9 +32,15 @@ class RollingCluster : public ModelCluster {
     has_stale_groups_ = true;
   }
 
-  void start_roll(Duration duration = {}) {
-    call_operation("upgrade.start", {{"release", "new"}, {"duration_ms", duration / 1ms}});
+  void start_roll(Duration duration = {}, const std::string& release = "new") {
+    call_operation("upgrade.start", {{"release", release}, {"duration_ms", duration / 1ms}});
     start_time = view.now;
+  }
+
+  // Returns false if the roll-back does not complete.
+  bool roll_back() {
+    call_operation("upgrade.abort", {{"roll_back", true}});
+    return run_until("complete", 1min);
   }
 
   Json get_roll() { return call_operation("roll.status")["roll"]; }
@@ -89,9 +95,11 @@ class RollingCluster : public ModelCluster {
     const auto order = find_roll_order(get_metadata(), node.id, node.process_id);
     if (!order || order->state == StepState::kChecked || order->state == StepState::kUpgraded)
       return;
-    const std::string target = order->is_roll_back ? "old" : order->release;
+    const std::string target = order->is_roll_back ? previous_links_.at(node.id) : order->release;
     StepReport report{order->roll_id, "", target, node.build_id == target};
     if (nodes_without_release.contains(node.id.value)) report.problem = "it is not installed";
+    if (!order->is_roll_back && !report.is_running && report.problem.empty())
+      previous_links_[node.id] = node.build_id;
     if (order->state == StepState::kUnchecked || report.is_running || !report.problem.empty())
       return record_step_report(view, node.id, report);
     if (!acquire_permit(view, node.id, target).empty()) return;
@@ -99,6 +107,8 @@ class RollingCluster : public ModelCluster {
     restart_node(node.id.value, target);
   }
 
+  // The build that "<binary_link>.previous" leads to.
+  std::map<NodeId, std::string> previous_links_;
   bool has_stale_groups_ = false;
 };
 
@@ -341,6 +351,85 @@ TEST(FleetRoll, RollBackReturnsOnlyTheNodesThatItsRollHasUpgraded) {
   ASSERT_TRUE(cluster.run_until("complete", 30s));
   EXPECT_EQ(cluster.get_roll()["node_count"], upgraded_count);
   EXPECT_THAT(cluster.list_nodes_on("new"), ElementsAre(12));
+}
+
+TEST(FleetRoll, RollBackReturnsACheckedNodeThatWasUpgradedManually) {
+  for (const bool is_complete : {false, true}) {
+    RollingCluster cluster(6, 3);
+    cluster.start_roll();
+    ASSERT_TRUE(cluster.run_until("soaking"));
+    cluster.restart_node(2, "new");
+    ASSERT_TRUE(cluster.run_until(is_complete ? "complete" : "soaking"));
+    EXPECT_TRUE(cluster.roll_back()) << cluster.get_roll();
+    EXPECT_THAT(cluster.list_nodes_on("old"), SizeIs(6));
+  }
+}
+
+TEST(FleetRoll, RollBackReturnsANodeToTheBuildThatItGotManuallyDuringTheRoll) {
+  RollingCluster cluster(6, 3);
+  cluster.start_roll();
+  ASSERT_TRUE(cluster.run_until("soaking"));
+  const std::uint32_t canary = cluster.upgrades.front().first;
+  cluster.restart_node(2, "patched");
+  cluster.restart_node(canary, "patched");
+  ASSERT_TRUE(cluster.run_until("paused"));
+  cluster.call_operation("upgrade.resume");
+  ASSERT_TRUE(cluster.run_until("complete"));
+  EXPECT_TRUE(cluster.roll_back()) << cluster.get_roll();
+  EXPECT_THAT(cluster.list_nodes_on("patched"), ElementsAre(2, canary));
+  EXPECT_THAT(cluster.list_nodes_on("old"), SizeIs(4));
+}
+
+TEST(FleetRoll, RollBackCoversEarlierRollsToTheSameRelease) {
+  for (const char* state : {"soaking", "complete"}) {
+    RollingCluster cluster(6, 3);
+    for (int count = 0; count < 2; ++count) {
+      cluster.start_roll();
+      ASSERT_TRUE(cluster.run_until(state));
+      cluster.call_operation("upgrade.abort");
+    }
+    cluster.nodes_without_release = {1, 2, 3, 4, 5, 6};
+    cluster.start_roll({}, "misspelled");
+    ASSERT_TRUE(cluster.run_until("refused"));
+    cluster.nodes_without_release.clear();
+    cluster.start_roll();
+    ASSERT_TRUE(cluster.run_until("complete"));
+    EXPECT_TRUE(cluster.roll_back()) << cluster.get_roll();
+    EXPECT_THAT(cluster.list_nodes_on("old"), SizeIs(6)) << state;
+  }
+}
+
+TEST(FleetRoll, RollBackTakesUpANodeThatWasDownDuringTheRepeatedRoll) {
+  RollingCluster cluster(6, 3);
+  cluster.start_roll();
+  ASSERT_TRUE(cluster.run_until("complete"));
+  cluster.stop_node(5);
+  cluster.start_roll();
+  cluster.run_for(1min);
+  EXPECT_FALSE(cluster.roll_back());
+  cluster.restart_node(5, "new");
+  EXPECT_TRUE(cluster.run_until("complete"));
+  EXPECT_THAT(cluster.list_nodes_on("old"), SizeIs(6));
+}
+
+TEST(FleetRoll, RollBackUndoesNoRollToAnotherRelease) {
+  RollingCluster cluster(6, 3);
+  cluster.start_roll();
+  ASSERT_TRUE(cluster.run_until("complete"));
+  cluster.restart_node(2, "newer");
+  cluster.start_roll({}, "newer");
+  ASSERT_TRUE(cluster.run_until("soaking"));
+  EXPECT_TRUE(cluster.roll_back());
+  EXPECT_THAT(cluster.list_nodes_on("newer"), ElementsAre(2));
+  EXPECT_THAT(cluster.list_nodes_on("new"), SizeIs(5));
+}
+
+TEST(FleetRoll, RefusesTheRollBackOfACompleteRollThatHasUpgradedNoNode) {
+  RollingCluster cluster(3, 3);
+  cluster.start_roll({}, "old");
+  ASSERT_TRUE(cluster.run_until("complete"));
+  EXPECT_TRUE(has_error(cluster.try_operation("upgrade.abort", {{"roll_back", true}}),
+                        ErrorCode::kFailedPrecondition, "no roll"));
 }
 
 TEST(FleetRoll, AbortEndsItsOwnPauseButNotAnOperators) {

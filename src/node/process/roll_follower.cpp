@@ -69,19 +69,24 @@ Result<bool> RollFollower::follow_order() {
 }
 
 Result<bool> RollFollower::run_step(const RollOrder& order, const std::string& binary) {
-  // Also at the check, so that the link is of this roll once the node can be told to upgrade.
-  const Result<> recorded =
-      order.is_roll_back ? Result<>() : record_previous_binary(process_.runtime.get_config());
-  if (!recorded) {
-    send_report(order, make_problem_report(recorded.error()));
-    return false;
-  }
+  std::optional<std::string> checked_build_id;
   if (order.state == StepState::kUnchecked) {
     const Result<BuildInfo> build = check_upgrade(process_, binary);
     // A signal interrupts the preflight.
     if (process_.signals.is_stop_requested()) return false;
-    send_report(order, build ? nlohmann::json{{"build_id", build->id}}
-                             : make_problem_report(build.error()));
+    if (!build) {
+      send_report(order, make_problem_report(build.error()));
+      return false;
+    }
+    checked_build_id = build->id;
+  }
+  // The control primary takes the build of the link from a passed check, so a failed one must not
+  // change the link.
+  const Result<> recorded =
+      order.is_roll_back ? Result<>() : record_previous_binary(process_.runtime.get_config());
+  if (!recorded || checked_build_id) {
+    send_report(order, recorded ? nlohmann::json{{"build_id", *checked_build_id}}
+                                : make_problem_report(recorded.error()));
     return false;
   }
   RollRequester requester(process_.runtime.get_roll_mailbox(), order);

@@ -1,6 +1,7 @@
 #include "control/policy/roll/fleet_roll.h"
 
 #include <algorithm>
+#include <set>
 
 #include "control/policy/roll/gates.h"
 #include "control/policy/roll/pacing.h"
@@ -65,6 +66,38 @@ std::string advance_phase(ClusterView& view, FleetRoll& roll, Duration interval)
   return start_due_nodes(view, roll, participants, interval);
 }
 
+FleetRoll make_roll_back(const ClusterMetadata& metadata, const FleetRoll& roll) {
+  return {.id = metadata.version + 1,
+          .release = roll.release,
+          .undone_roll_id = roll.id,
+          .phase = RollPhase::kRolling,
+          .compares_digests = false,
+          .compares_service = false};
+}
+
+bool has_roll_to_undo(const ClusterMetadata& metadata) {
+  const std::optional<FleetRoll>& roll = metadata.roll.fleet_roll;
+  if (!roll || roll->phase == RollPhase::kRefused) return false;
+  return roll->is_roll_back() || roll->phase != RollPhase::kComplete ||
+         !list_participants(metadata, make_roll_back(metadata, *roll)).empty();
+}
+
+// Includes in the roll-back each node that has the release's build but has not reported it, such as
+// one that an earlier roll has upgraded and that is down.
+void record_unreported_upgrades(ClusterView& view, const FleetRoll& roll) {
+  const std::vector<Participant> participants = list_participants(view.get_metadata(), roll);
+  std::set<std::string> release_builds;
+  for (const Participant& participant : participants)
+    release_builds.insert(participant.step.build_id);
+  for (const Participant& participant : participants) {
+    const NodeInfo& node = *participant.node;
+    RollStep step = participant.step;
+    if (step.state != StepState::kUnchecked || !release_builds.contains(node.build_id)) continue;
+    step.process_id = node.process_id;
+    store_step(view, node.id, step);
+  }
+}
+
 }  // namespace
 
 Result<> start_fleet_roll(ClusterView& view, const RollRequest& request) {
@@ -107,7 +140,7 @@ Result<> start_fleet_roll(ClusterView& view, const RollRequest& request) {
 
 Result<> abort_fleet_roll(ClusterView& view, bool should_roll_back) {
   RollState state = view.get_metadata().roll;
-  if (should_roll_back && (!state.fleet_roll || state.fleet_roll->phase == RollPhase::kRefused)) {
+  if (should_roll_back && !has_roll_to_undo(view.get_metadata())) {
     return make_error(
         ErrorCode::kFailedPrecondition,
         "there is no roll of `vrlog upgrade start` to undo; start one to the previous "
@@ -124,12 +157,8 @@ Result<> abort_fleet_roll(ClusterView& view, bool should_roll_back) {
   if (!should_roll_back) {
     roll.phase = RollPhase::kAborted;
   } else if (!roll.is_roll_back()) {
-    roll = {.id = view.get_metadata().version + 1,
-            .release = roll.release,
-            .undone_roll_id = roll.id,
-            .phase = RollPhase::kRolling,
-            .compares_digests = false,
-            .compares_service = false};
+    record_unreported_upgrades(view, roll);
+    roll = make_roll_back(view.get_metadata(), roll);
   } else if (roll.phase == RollPhase::kAborted) {
     roll.phase = RollPhase::kRolling;
   }
@@ -151,6 +180,10 @@ void record_step_report(ClusterView& view, NodeId node, const StepReport& report
   if (report.is_stopping) return;
   step->problem = report.problem;
   step->build_id = report.build_id;
+  // After a passed check, the node has recorded its own binary as the previous one.
+  if (!roll->is_roll_back() && step->state == StepState::kUnchecked && report.problem.empty() &&
+      !report.is_running)
+    step->previous_build_id = info->build_id;
   if (const auto blocked = metadata.roll.blocked_builds.find(report.build_id);
       blocked != metadata.roll.blocked_builds.end() && roll->phase == RollPhase::kChecking) {
     step->problem = fmt::format("build {} is blocked until `vrlog upgrade resume`: {}",

@@ -82,10 +82,7 @@ void start_node(ClusterView& view, const Participant& participant) {
   RollStep step = participant.step;
   step.state = StepState::kUpgrading;
   step.process_id = node.process_id;
-  if (step.previous_build_id.empty()) {
-    step.previous_build_id = node.build_id;
-    step.baseline = view.get_observation(node.id).report.load.value_or(LoadSample{}).service;
-  }
+  step.baseline = view.get_observation(node.id).report.load.value_or(LoadSample{}).service;
   store_step(view, node.id, step);
   ++view.roll_progress.started_count;
 }
