@@ -116,6 +116,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [mirror](design/mirror.md): copying topics with equal offsets.
 - [cluster-top](design/cluster-top.md): counting and gathering the load of topics and clients, lag, and rack operations.
 - [status-page-in-a-roll](design/status-page-in-a-roll.md): the status page in a roll and an outage.
+- [control-plane-cost](design/control-plane-cost.md): the control plane's work with many groups, and under overload.
 
 ## Upgrades
 

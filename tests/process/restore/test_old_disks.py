@@ -98,6 +98,8 @@ def test_old_disk_and_damaged_wal_are_not_four_of_five(start_fault_cluster, boot
     backup.restore_data()
     clear_machine_memory(cluster, [1])
     damage.damage_directory(cluster.get_data_directory(5), "wal_zeroed", random.Random(0))
+    for wal_path in cluster.get_data_directory(5).glob("shard-*/wal"):
+        damage.zero_wal_copies(wal_path)
     for _ in range(boot_count):
         with node_faults.kill_nodes(cluster, [5]):
             pass
@@ -197,7 +199,8 @@ def test_one_node_cluster_serves_after_a_reboot(start_fault_cluster):
 
 def test_node_without_tmpfs_warns_and_serves(start_fault_cluster):
     cluster = start_fault_cluster(disk_size=DISK_SIZE, **SETTINGS)
-    assert len(list_witness_files(cluster.get_data_directory(1))) == 2
+    # Each of the two shards has a witness, and the node has a region for its slow state.
+    assert len(list_witness_files(cluster.get_data_directory(1))) == 3
     cluster.run_dev("kill", 1)
     directory = cluster.get_data_directory(1) / "witness"
     cluster.run_dev("start", 1, env=os.environ | {"VRLOG_WITNESS_DIRECTORY": str(directory)})
