@@ -154,6 +154,7 @@ Buffer SurvivorReader::accept_batches(const ReplicaRead& read) {
     removed_count_ += end - std::exchange(position_, end);
   };
   if (position_ < std::max(compacted_end_, read.compacted_end)) revisions_.insert(read.revision);
+  last_compacted_end_ = read.compacted_end;
   BufferBuilder accepted(read.batches.size());
   Bytes rest = read.batches;
   while (const std::optional<storage::BatchView> batch = storage::take_batch(rest)) {

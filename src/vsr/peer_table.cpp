@@ -54,12 +54,22 @@ PeerTable::Update PeerTable::record_heartbeat(NodeId sender, const Heartbeat& he
   }
   const bool needs_reply = !peer.is_heard() || heartbeat.nonce != peer.heartbeat.nonce;
   peer.heartbeat = heartbeat;
-  peer.was_fresh = (peer.was_fresh && is_same_boot) || heartbeat.vote_scope == VoteScope::kMajority;
+  peer.was_fresh = (peer.was_fresh && is_same_boot) || peer.is_fresh();
   peer.commit = heartbeat.commit.op;
   peer.receive_time = now;
   peer.has_failed = false;
   if (!heartbeat.can_acknowledge) peer.stall_time = now;
   return {.peer = &peer, .needs_reply = needs_reply, .has_rebooted = has_rebooted};
+}
+
+void PeerTable::forget_peer(Peer& peer) {
+  const std::uint64_t nonce = allocate_nonce();
+  peer = {.node = peer.node,
+          .member_incarnation = peer.member_incarnation,
+          .nonce = nonce,
+          .first_nonce = nonce,
+          .receive_time = peer.receive_time,
+          .has_failed = true};
 }
 
 void PeerTable::renew_nonces() {

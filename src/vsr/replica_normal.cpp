@@ -65,7 +65,8 @@ Result<format::EntryId> Replica::propose_format(FormatVersion version, Monotonic
                       "format version={} is outside readable_versions={}", version,
                       options_.readable_versions);
   }
-  if (!can_propose()) return make_cannot_propose_error(group_);
+  if (!can_propose() || (has_unreleased_pairing() && !has_feature(version, Feature::kPairings)))
+    return make_cannot_propose_error(group_);
   return propose_entry(format::EntryKind::kSetFormat,
                        format::encode_value(version, format_version_), 0, now);
 }
@@ -227,9 +228,8 @@ bool Replica::is_caught_up(const Peer& peer) const {
   const ReplicationStream& stream = peer.stream;
   const Op head = log_.get_head().op;
   // A learner that is not fresh yet could not count toward a majority of the next epoch.
-  return peer.is_connected() && peer.heartbeat.can_acknowledge &&
-         peer.heartbeat.vote_scope == VoteScope::kMajority && stream.acknowledged &&
-         stream.sent == head &&
+  return peer.is_connected() && peer.heartbeat.can_acknowledge && peer.is_fresh() &&
+         stream.acknowledged && stream.sent == head &&
          (stream.acknowledged == head || now_ - stream.sample_time < options_.failure_timeout / 2);
 }
 

@@ -12,8 +12,10 @@ from pathlib import Path
 
 import pytest
 from confluent_kafka import Producer
+from kafka import TopicPartition
 
 from harness.commands import VRLOG, copy_as_new_build, wait_until
+from harness.mirroring import open_consumer
 from harness.upgrade import upgrade_node
 
 TIMEOUT_S = 240
@@ -81,7 +83,8 @@ def disrupt_cluster(cluster, directory):
         upgrade_node(cluster, node_id, binary)
 
 
-def test_streams_restores_a_table_and_a_windowed_count(cluster, start_java, tmp_path):
+@pytest.mark.parametrize("guarantee", ["at_least_once", "exactly_once_v2"])
+def test_streams_restores_a_table_and_a_windowed_count(cluster, start_java, tmp_path, guarantee):
     for topic in ("events", "totals", "windows"):
         cluster.create_topic(topic, 2)
     # All records lie in one window.
@@ -89,7 +92,7 @@ def test_streams_restores_a_table_and_a_windowed_count(cluster, start_java, tmp_
 
     def start_application(state_name):
         return start_java(Path(__file__).with_name("CountingApplication.java"), cluster.bootstrap,
-                          tmp_path / state_name)
+                          tmp_path / state_name, guarantee)
 
     def count_round(keys):
         write_round(cluster, "position", timestamp_ms, keys)
@@ -127,11 +130,15 @@ def test_connect_restores_its_connectors_and_offsets(cluster, start_java, tmp_pa
             return json.load(response)
         return None
 
+    def get_heartbeat_end():
+        with open_consumer(cluster) as consumer:
+            return consumer.end_offsets([TopicPartition("heartbeats", 0)]).popitem()[1]
+
     def wait_for_heartbeats():
         wait_until(lambda: "heartbeats" in list_topics(cluster), "the topic", TIMEOUT_S)
-        count = len(cluster.consume_lines("heartbeats"))
-        wait_until(lambda: len(cluster.consume_lines("heartbeats")) > count + 1, "heartbeats",
-                   TIMEOUT_S)
+        # The topic is compacted, and all heartbeats have one key.
+        end_offset = get_heartbeat_end()
+        wait_until(lambda: get_heartbeat_end() > end_offset + 1, "heartbeats", TIMEOUT_S)
 
     worker_class = "org.apache.kafka.connect.cli.ConnectDistributed"
     worker = start_java(worker_class, properties)

@@ -26,6 +26,7 @@ node::NodeOptions generate_node_options(Profile profile, Random& random) {
   options.digest_interval = choose_value<Duration>(random, {500ms, 60s});
 
   options.replica.boot_wait = choose_value<Duration>(random, {100ms, 2s});
+  if (options.digest_interval < 1s) options.replica.pairing_delay = 200ms;
   options.replica.offset_block_size = choose_value(random, {16, 256, 1 << 20});
   options.replica.max_pipeline_size = choose_value(random, {2 << 10, 8 << 20});
   options.replica.fetch_window_size = choose_value(random, {256, 4 << 10});
@@ -93,7 +94,6 @@ Plan generate_plan(std::uint64_t seed, Random& random) {
   if (seed % 4 == 1) {
     plan.transactional_producer_count = random.generate_between(1, 3);
     plan.node.format_versions.max = format::kSupportedVersions.max;
-    plan.node.kafka.allows_transactions = true;
   }
   if (seed % 5 == 3) {
     plan.is_compacted = true;

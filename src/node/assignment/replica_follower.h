@@ -22,9 +22,7 @@ class ReplicaFollower final : public replica::GroupFollower {
   bool has_running_timer() const override {
     return reconciler_ && reconciler_->has_running_timer();
   }
-  Duration get_idle_duration() const override {
-    return reconciler_ ? reconciler_->get_idle_duration() : Duration::max();
-  }
+  Duration get_idle_duration() const override;
   void report_group(const replica::HostedReplica& replica) override;
   void release_replica() override;
 
@@ -32,6 +30,7 @@ class ReplicaFollower final : public replica::GroupFollower {
   const control::ClusterMetadata& get_metadata() const { return *owner_.metadata_; }
   replica::ReplicaContext& get_context() const { return owner_.replicas_.get_context(); }
   bool is_epoch_current(const replica::HostedReplica& replica) const;
+  void supply_freshness_evidence(replica::HostedReplica& replica);
   void update_reconciler(replica::HostedReplica& replica);
 
   AssignmentFollower& owner_;
