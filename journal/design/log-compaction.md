@@ -45,6 +45,8 @@ the keys are divided into slices, and the log is read once for each.
   seed 308 found tombstones that stayed for two minutes with `delete.retention.ms=0`.
 - **Discarding a file after a failed pass** is safe only if no other primary can commit the same bytes, so a file's name has its writer's leader epoch.
 - **A file that a killed process had renamed** may have a name that is not durable. It counts toward a majority only after another import.
+- **A full disk.** The first version kept half of a threshold free that is itself above `min_free_space`, so no pass could write a file when it was needed most. It also waited
+  for a dirty ratio that no append could reach.
 - Two tests expected the wrong thing: a pass whose records are all replaced writes no file, and the mirror packs a small topic into one last batch,
   which is never compacted.
 

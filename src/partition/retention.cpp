@@ -64,8 +64,12 @@ std::uint64_t estimate_cut_size(const LogState& log, const TopicConfig& config) 
 }  // namespace
 
 std::uint64_t get_max_segment_size(const TopicConfig& config) {
-  if (config.retention_bytes < 0) return config.segment_bytes;
-  return std::min(config.segment_bytes, get_size_granularity(config));
+  // A pass writes the survivors of a whole segment before it frees that segment.
+  constexpr std::int64_t kMaxCompactedSegmentSize = std::int64_t{64} << 20U;
+  const std::int64_t max_size = config.compaction
+                                    ? std::min(config.segment_bytes, kMaxCompactedSegmentSize)
+                                    : config.segment_bytes;
+  return config.retention_bytes < 0 ? max_size : std::min(max_size, get_size_granularity(config));
 }
 
 std::int64_t get_max_segment_age_ms(const TopicConfig& config) {

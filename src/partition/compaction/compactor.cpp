@@ -14,6 +14,7 @@ constexpr Duration kMinPassInterval = 500ms;
 constexpr std::uint32_t kMaxBackoffCount = 7;
 // Passes that only remove tombstones take at most a tenth of the time.
 constexpr int kTombstonePassIntervalFactor = 9;
+constexpr Duration kFullDiskPollInterval = 10s;
 constexpr std::uint32_t kMaxSliceCount = 64;
 // Log time can stand still while a timer runs, so a longer wait gains nothing.
 constexpr std::int64_t kMaxReviewDelayMs = 600'000;
@@ -81,8 +82,10 @@ void Compactor::review_log() {
   const Duration delay = std::min(
       get_delay(schedule.dirty_time, next_pass_time_),
       get_delay(schedule.tombstone_time, std::max(next_pass_time_, next_tombstone_pass_time_)));
-  if (delay > Duration::zero())
-    return schedule_review(std::min(delay, get_delay(schedule.review_time, {}) + 1ms));
+  if (delay > Duration::zero()) {
+    return schedule_review(std::min({delay, get_delay(schedule.review_time, {}) + 1ms,
+                                     schedule.dirty_time ? kFullDiskPollInterval : delay}));
+  }
   pass_lifetime_.emplace();
   context_.cache.get_compaction_queue().acquire_permit(
       pass_lifetime_->guard_callback(std::bind_front(&Compactor::start_pass, this)));

@@ -161,9 +161,10 @@ void RangeFileStore::export_blocks(const RangeFile& file, std::uint64_t position
       });
 }
 
-// Compaction is what frees the space of a full disk, so it may use half of the reserve.
+// Compaction is what frees the space of a full disk. reserved_disk_size is about twice the space
+// that such a disk has left, and a pass may use three quarters of that.
 std::function<Result<>(io::Disk&, std::uint64_t)> RangeFileStore::make_space_check() const {
-  return [directory = directory_, reserved_size = cache_.get_options().reserved_disk_size / 2](
+  return [directory = directory_, reserved_size = cache_.get_options().reserved_disk_size / 8](
              io::Disk& disk, std::uint64_t size) -> Result<> {
     if (TRY(disk.get_space(directory)).available_bytes >= reserved_size + size) return {};
     return make_error(ErrorCode::kNoSpace, "fewer than {} bytes are available in {}",

@@ -8,8 +8,7 @@ from confluent_kafka.admin import AdminClient, NewTopic
 
 from harness.clients.kafka_clients import CLIENTS, CODECS, make_values, wait_for_topic
 from harness.commands import SOURCE_DIRECTORY, run_command, wait_until
-from harness.mirroring import (TOPIC, Follower, get_refusal, read_commits, read_records,
-                               read_values, run_mirror)
+from harness.mirroring import TOPIC, Follower, read_commits, read_records, read_values, run_mirror
 from harness.mock_kafka import MockLog
 
 COMPACTED = {"cleanup.policy": "compact", "max.compaction.lag.ms": 1}
@@ -107,25 +106,6 @@ def test_mirror_follows_a_pattern_while_both_sides_compact(source, target):
         source.produce_lines(TOPIC, ["c:last"], "--key-separator", ":")
         wait_until(lambda: list_records(target, TOPIC) == [(6, "b6"), (7, "a7"), (8, "last")],
                    "compaction in the target")
-
-
-@pytest.mark.bug(2960)
-def test_mirror_refuses_a_target_record_at_an_offset_that_the_source_has_compacted(source, target):
-    source.create_topic(TOPIC, 2, 1, COMPACTED)
-
-    def append_line(cluster, partition, line):
-        cluster.produce_lines(TOPIC, [line], "--key-separator", ":", "--partition", partition)
-
-    for partition in (0, 1):
-        append_line(source, partition, "a:1")
-    run_mirror(source, target)
-    target.run_admin("topic", "promote", TOPIC, "--force")
-    append_line(target, 0, "own:1")
-    target.run_admin("topic", "demote", TOPIC)
-    for line in ("b:1", "b:2"):
-        append_line(source, 0, line)
-    wait_until(lambda: len(read_records(source)) == 3, "compaction")
-    assert "has diverged" in get_refusal(source, target)
 
 
 @pytest.mark.bug(5962)

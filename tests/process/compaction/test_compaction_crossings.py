@@ -38,7 +38,6 @@ def wait_for_offsets(cluster, expected_offsets):
 
 
 @pytest.mark.bug(2960)
-@pytest.mark.known_bug(2960)
 def test_failback_refuses_own_records_at_offsets_that_the_source_has_compacted(source, target):
     source.create_topic(TOPIC, 2, 1, COMPACTED)
     append_batches(source, ("deleted", "old"))
@@ -56,7 +55,8 @@ def test_failback_refuses_own_records_at_offsets_that_the_source_has_compacted(s
 
 
 @pytest.mark.bug(2961)
-@pytest.mark.known_bug(2961)
+@pytest.mark.bug(4651)
+@pytest.mark.known_bug(4651)
 def test_retry_with_new_timestamps_does_not_restore_a_deleted_key(source):
     source.create_topic(TOPIC, 1, 1, COMPACTED)
     with NodeClient(source, 1) as client:
@@ -68,12 +68,12 @@ def test_retry_with_new_timestamps_does_not_restore_a_deleted_key(source):
         append_batches(source, ("deleted", None))
         wait_for_offsets(source, [1])
         result = client.append_batch(retry)
+    assert list_offsets(source) == [1]
     with check_symptom():
-        assert (result, list_offsets(source)) == ((0, 0), [1])
+        assert result == (0, 0)
 
 
 @pytest.mark.bug(4964)
-@pytest.mark.known_bug(4964)
 def test_compaction_frees_a_disk_that_its_topic_has_filled(start_fault_cluster, connect_client):
     cluster = start_fault_cluster(
         1, 1, 1, {"cleanup.policy": "compact", "min.compaction.lag.ms": 3_600_000},
@@ -93,7 +93,6 @@ def test_compaction_frees_a_disk_that_its_topic_has_filled(start_fault_cluster, 
 
 
 @pytest.mark.bug(5962)
-@pytest.mark.known_bug(5962)
 def test_salvage_copies_a_record_without_a_key_from_before_compaction(source):
     source.create_topic(TOPIC, 1, 1)
     append_batches(source, (None, "first"), ("key", "second"))

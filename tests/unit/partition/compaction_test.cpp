@@ -97,6 +97,18 @@ TEST_F(CompactionTest, WaitsForTheDirtyRatioOrTheMaximumLag) {
   EXPECT_THAT(read_log(), SizeIs(100));
 }
 
+TEST_F(CompactionTest, IgnoresTheDirtyRatioOnAFullDisk) {
+  append_updates(100, 100);
+  compact_log();
+  set_policy(CompactionPolicy{});
+  append_updates(10, 100);
+  run_for(2min);
+  EXPECT_THAT(read_log(), SizeIs(110));
+  primary.host.is_full = true;
+  run_for(15s);
+  EXPECT_THAT(read_log(), SizeIs(100));
+}
+
 TEST_F(CompactionTest, LetsNoUncommittedRecordReplaceAValue) {
   append_texts({"a=1", "b=1", "b=2"});
   primary.submit_batch(make_keyed_batch({"a=dropped"}));
