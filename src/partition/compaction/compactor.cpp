@@ -71,8 +71,11 @@ void Compactor::review_log() {
   if (!is_enabled() || !context_.host.has_current_settings() || context_.ranges.has_missing_file())
     return schedule_review(5 * kReviewInterval);
   const LogTime now = context_.get_log_time();
-  const PassSchedule schedule = schedule_pass(
-      log_, context_.config, std::max(examined_end_, log_.compaction.examined_end), now);
+  TopicConfig config = context_.config;
+  // A full disk admits no append that could reach the dirty ratio.
+  if (context_.is_disk_full()) config.compaction.value().max_lag_ms = 0;
+  const PassSchedule schedule =
+      schedule_pass(log_, config, std::max(examined_end_, log_.compaction.examined_end), now);
   const auto get_delay = [&](std::optional<LogTime> time, MonotonicTime min_time) -> Duration {
     const Duration delay =
         std::clamp<std::int64_t>(time ? *time - now : INT64_MAX, 0, kMaxReviewDelayMs) * 1ms;
