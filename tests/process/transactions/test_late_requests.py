@@ -4,7 +4,8 @@ import pytest
 
 from harness.commands import wait_until
 from harness.scenarios.transaction_requests import (
-    AddOffsetsRequest, EndRequest, call_until_success, initialize_producer, make_offset_commit)
+    AddOffsetsRequest, EndRequest, InitRequest, call_until_success, initialize_producer,
+    make_offset_commit)
 from harness.symptoms import check_symptom
 
 
@@ -12,7 +13,7 @@ from harness.symptoms import check_symptom
     False, pytest.param(True, marks=[pytest.mark.known_bug(2970), pytest.mark.bug(2970)])])
 def test_late_offset_commit_joins_no_transaction(start_fault_cluster, connect_client,
                                                  is_first_attempt_applied):
-    """A client retries an applied TxnOffsetCommit if a failover has hidden its outcome."""
+    """A client retries an applied TxnOffsetCommit if one partition had a retriable error."""
     cluster = start_fault_cluster(1, 2, 1)
     client, abandoned_client = connect_client(cluster, 1), connect_client(cluster, 1)
     producer = initialize_producer(client, "billing")
@@ -48,5 +49,19 @@ def test_retry_of_commit_succeeds_after_fencing(start_fault_cluster, connect_cli
     if has_successor_committed:
         commit_transaction(successor)
     response = client.call_api(EndRequest(*fenced_producer, True))
+    with check_symptom():
+        assert response.error_code == 0
+
+
+@pytest.mark.known_bug(5974)
+@pytest.mark.bug(5974)
+def test_late_initialization_ends_no_transaction(start_fault_cluster, connect_client):
+    """The FIN of the abandoned connection arrives after its request."""
+    cluster = start_fault_cluster(1, 1, 1)
+    client, abandoned_client = connect_client(cluster, 1), connect_client(cluster, 1)
+    producer = initialize_producer(client, "billing")
+    call_until_success(client, AddOffsetsRequest(*producer, "group"))
+    abandoned_client.call_api(InitRequest("billing", 60_000))
+    response = client.call_api(EndRequest(*producer, True))
     with check_symptom():
         assert response.error_code == 0
