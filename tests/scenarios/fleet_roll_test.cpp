@@ -4,6 +4,7 @@
 
 #include "control/policy/permits.h"
 #include "control/policy/roll/gates.h"
+#include "control/primary/admission.h"
 #include "control/roll_order.h"
 #include "control_model/model_cluster.h"
 
@@ -224,6 +225,14 @@ void announce_stop(RollingCluster& cluster, std::uint32_t node) {
       {{"node_id", node}, {"roll_id", cluster.get_roll()["roll_id"]}, {"is_stopping", true}});
 }
 
+// The node's process starts a new session.
+void reconnect_node(RollingCluster& cluster, std::uint32_t node) {
+  const NodeRegistration registration = *cluster.get_metadata().find_node(NodeId{node});
+  register_process(cluster.view, registration);
+  cluster.view.set_liveness(NodeId{node}, Liveness::kUp);
+  cluster.report_groups();
+}
+
 std::vector<Incident> list_incidents() {
   using Cluster = RollingCluster;
   return {
@@ -241,6 +250,28 @@ std::vector<Incident> list_incidents() {
          announce_stop(cluster, canary);
          cluster.restart_node(canary, "new");
          cluster.run_for(1s);
+         cluster.restart_node(canary, "new");
+       }},
+      {"CrashAfterUndrain", "crashed and restarted",
+       [](Cluster& cluster, std::uint32_t canary) {
+         cluster.call_operation("node.drain", {{"node_id", canary}});
+         cluster.run_for(1s);
+         cluster.call_operation("node.undrain", {{"node_id", canary}});
+         cluster.restart_node(canary, "new");
+       }},
+      {"CrashAfterReleasedPermit", "crashed or is unreachable",
+       [](Cluster& cluster, std::uint32_t canary) {
+         ASSERT_EQ(acquire_permit(cluster.view, NodeId{canary}, ""), "");
+         cluster.run_for(1s);
+         release_permit(cluster.view, NodeId{canary});
+         cluster.stop_node(canary);
+       }},
+      {"CrashAfterResumedPartition", "crashed and restarted",
+       [](Cluster& cluster, std::uint32_t canary) {
+         cluster.stop_node(canary);
+         ASSERT_TRUE(cluster.run_until("paused"));
+         reconnect_node(cluster, canary);
+         cluster.call_operation("upgrade.resume");
          cluster.restart_node(canary, "new");
        }},
       {"ManualRollback", "has left the release",
@@ -270,12 +301,26 @@ std::vector<Incident> list_incidents() {
          cluster.run_for(1s);
          cluster.restart_node(canary, "new");
        }},
+      {"DrainAndLongShutdown", "",
+       [](Cluster& cluster, std::uint32_t canary) {
+         cluster.call_operation("node.drain", {{"node_id", canary}});
+         cluster.stop_node(canary);
+         cluster.run_for(30s);
+         cluster.call_operation("upgrade.resume");
+         cluster.run_for(30s);
+         cluster.restart_node(canary, "new");
+       }},
+      {"OrderlyRestartAfterNewSession", "",
+       [](Cluster& cluster, std::uint32_t canary) {
+         announce_stop(cluster, canary);
+         reconnect_node(cluster, canary);
+         cluster.restart_node(canary, "new");
+       }},
       {"InterruptedSession", "",
        [](Cluster& cluster, std::uint32_t canary) {
          cluster.stop_node(canary);
          cluster.run_for(8s);
-         cluster.view.set_liveness(NodeId{canary}, Liveness::kUp);
-         cluster.report_groups();
+         reconnect_node(cluster, canary);
        }},
       {"CrashOfOldNode", "",
        [](Cluster& cluster, std::uint32_t) { cluster.restart_node(2, "old"); }},

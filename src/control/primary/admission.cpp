@@ -4,6 +4,7 @@
 #include "base/probe.h"
 #include "control/policy/formats.h"
 #include "control/policy/history.h"
+#include "control/policy/roll/gates.h"
 #include "control/primary/volume_witness.h"
 #include "net/process_id.h"
 
@@ -83,7 +84,11 @@ void register_process(ClusterView& view, const NodeRegistration& node) {
   const NodeInfo* known = view.get_metadata().find_node(node.id);
   NodeInfo info = known == nullptr ? NodeInfo{} : *known;
   NodeRegistration& registration = info;
-  if (registration == node && info.registration_version != MetadataVersion{}) return;
+  update_restart_expectation(view, info, node.process_id);
+  if (registration == node && info.registration_version != MetadataVersion{}) {
+    if (info.roll_step) store_step(view, node.id, *info.roll_step);
+    return;
+  }
   const bool has_new_disk = known != nullptr && known->disk_id != node.disk_id;
   if (has_new_disk) {
     hit_probe<"control.disk_replaced">();

@@ -44,7 +44,8 @@ void Primary::handle_register(Sender sender, const Register& request) {
   fence_outdated_process(view_, request.node, request.metadata_version);
   const MetadataVersion old_version = view_.get_metadata().version;
   register_process(view_, request.node);
-  const bool is_new_process = view_.get_metadata().version != old_version;
+  const bool is_new_process =
+      view_.get_metadata().find_node(node)->registration_version > old_version;
   nodes_by_connection_.erase(sessions_[node].connection);
   nodes_by_connection_[sender.connection] = node;
   sessions_[node] = {.id = request.session_id,

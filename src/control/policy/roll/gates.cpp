@@ -113,6 +113,11 @@ void check_upgrading_node(ClusterView& view, const Participant& participant) {
   store_step(view, node.id, step);
 }
 
+// A drain or a permit can end without a restart, so it is stored only once the process is gone.
+bool is_restart_permitted(const NodeInfo& node) {
+  return node.is_draining || (node.permit && node.permit->process_id == node.process_id);
+}
+
 // Returns false if the node is down, and may have crashed.
 bool check_upgraded_node(ClusterView& view, const Participant& participant) {
   const NodeInfo& node = *participant.node;
@@ -126,7 +131,7 @@ bool check_upgraded_node(ClusterView& view, const Participant& participant) {
     if (!std::exchange(step.is_restart_expected, false))
       pause_roll(view, fmt::format("upgraded node {} has crashed and restarted", node.id));
     step.process_id = node.process_id;
-  } else if (node.is_draining || (node.permit && node.permit->process_id == node.process_id)) {
+  } else if (view.is_down(node.id) && is_restart_permitted(node)) {
     step.is_restart_expected = true;
   } else if (view.is_down(node.id) && !step.is_restart_expected) {
     if (!has_stayed_down(view, node.id)) return false;
@@ -197,6 +202,17 @@ std::string find_service_regression(std::span<const UpgradedSample> upgraded,
       return regression;
   }
   return {};
+}
+
+void update_restart_expectation(const ClusterView& view, NodeInfo& node, net::ProcessId process) {
+  std::optional<RollStep>& step = node.roll_step;
+  if (!step || step->state != StepState::kUpgraded || step->process_id != node.process_id) return;
+  if (process != node.process_id) {
+    step->is_restart_expected |= is_restart_permitted(node);
+  } else if (view.is_down(node.id)) {
+    // The process was only unreachable.
+    step->is_restart_expected = false;
+  }
 }
 
 std::string check_roll_gates(ClusterView& view, const FleetRoll& roll,

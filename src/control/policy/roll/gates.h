@@ -13,6 +13,10 @@ namespace vrlog::control {
 std::string check_roll_gates(ClusterView& view, const FleetRoll& roll,
                              std::span<const Participant> participants);
 
+// Updates whether a restart of an upgraded node is expected. Call it before node takes the
+// registration of process, which can be its current one.
+void update_restart_expectation(const ClusterView& view, NodeInfo& node, net::ProcessId process);
+
 struct UpgradedSample {
   NodeId node;
   ServiceSample current;
