@@ -1,6 +1,7 @@
 #include <absl/strings/str_replace.h>
 
 #include "control/admin/operations.h"
+#include "format/features.h"
 #include "node_cluster.h"
 
 namespace vrlog::control {
@@ -16,6 +17,7 @@ struct Change {
   // A later change that call must not undo.
   Call later_call;
   std::vector<Call> setup_calls;
+  FormatVersion format_version{5};
 };
 
 void PrintTo(const Change& change, std::ostream* stream) { *stream << change.call.operation; }
@@ -35,6 +37,8 @@ std::vector<Change> list_changes() {
   const Call delete_quota{"quota.delete", R"({"user":"app"})"};
   const Call request_permit{"permit.request", R"({"node_id":4,"build_id":"new"})"};
   const Call start_rebalance{"rebalance.start"};
+  const Call start_upgrade{"upgrade.start", R"({"release":"new"})"};
+  constexpr FormatVersion kRollVersion = get_first_version(Feature::kFleetRolls);
   return {
       {{"cluster.alter", R"({"config":{"num.partitions":"2"}})"},
        {"cluster.alter", R"({"config":{"num.partitions":"3"}})"}},
@@ -62,6 +66,11 @@ std::vector<Change> list_changes() {
       {{"rack.decommission", rack}, {"node.undrain", node}, {{"node.drain", node}}},
       {request_permit, {"node.drain", node}},
       {{"permit.release", node}, {"node.drain", node}, {request_permit}},
+      {{"permit.report", R"({"node_id":4,"build_id":"new"})"},
+       {"permit.report", R"({"node_id":4,"problem":"the release is missing"})"},
+       {start_upgrade},
+       kRollVersion},
+      {start_upgrade, {"upgrade.abort"}, {}, kRollVersion},
       {{"upgrade.pause"}, {"upgrade.abort"}},
       {{"upgrade.resume"}, {"upgrade.abort"}, {{"upgrade.pause"}}},
       {{"upgrade.abort"}, {"upgrade.pause"}},
@@ -95,13 +104,26 @@ TEST(ChangeTable, HasEveryChangingOperation) {
 class ChangeOutcome : public testing::TestWithParam<Change> {
  protected:
   ChangeOutcome() {
-    cluster.call_admin(1, "cluster.init", {{"control_nodes", {1, 2, 3}}, {"format_version", 5}});
+    cluster.call_admin(
+        1, "cluster.init",
+        {{"control_nodes", {1, 2, 3}}, {"format_version", GetParam().format_version.value}});
     cluster.poll_admin(1, "cluster.status", {}, {{"live_node_count", 5}, {"control_primary", 1}});
     cluster.call_admin(1, "topic.create", {{"name", "events"}, {"partitions", 5}});
     cluster.wait_until_healthy();
     cluster.world.run_for(5s);
     for (const Call& call : GetParam().setup_calls)
       cluster.call_admin(5, call.operation, Json::parse(call.arguments));
+    active_roll = cluster.call_admin(1, "roll.status").at("roll");
+  }
+
+  Json make_arguments(const Call& call) const {
+    Json arguments = Json::parse(call.arguments);
+    // A report changes nothing unless it names the active roll.
+    if (call.operation == "permit.report") {
+      EXPECT_EQ(active_roll.at("is_active"), true);
+      arguments["roll_id"] = active_roll.at("roll_id");
+    }
+    return arguments;
   }
 
   void set_link_blocked(int source, int destination) {
@@ -112,7 +134,7 @@ class ChangeOutcome : public testing::TestWithParam<Change> {
   void start_call() {
     const Call& call = GetParam().call;
     cluster.get_node(5).node->call_admin_for_client(
-        call.operation, Json::parse(call.arguments), [this] { return is_client_connected; },
+        call.operation, make_arguments(call), [this] { return is_client_connected; },
         [this](Result<Json> result) { response = std::move(result); });
   }
 
@@ -129,7 +151,7 @@ class ChangeOutcome : public testing::TestWithParam<Change> {
   void abandon_call() {
     is_client_connected = false;
     const Call& call = GetParam().later_call;
-    cluster.call_admin(2, call.operation, Json::parse(call.arguments));
+    cluster.call_admin(2, call.operation, make_arguments(call));
   }
 
   void expect_not_done() {
@@ -138,6 +160,7 @@ class ChangeOutcome : public testing::TestWithParam<Change> {
     EXPECT_EQ(response->error().message, "the client has closed its side of the connection");
   }
 
+  Json active_roll;
   bool is_client_connected = true;
   std::optional<Result<Json>> response;
   NodeCluster cluster{5, 5};
@@ -201,7 +224,8 @@ std::vector<Change> list_processes() {
 INSTANTIATE_TEST_SUITE_P(, EndedProcess, testing::ValuesIn(list_processes()), get_test_name);
 
 TEST_P(EndedProcess, IsNotStartedAgainByAPoll) {
-  const auto& [call, later_call, setup_calls] = GetParam();
+  const Call& call = GetParam().call;
+  const Call& later_call = GetParam().later_call;
   cluster.poll_admin(2, later_call.operation, Json::parse(later_call.arguments));
   Json arguments = Json::parse(call.arguments);
   arguments["is_poll"] = true;
