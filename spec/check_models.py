@@ -182,6 +182,7 @@ SAVED_WITNESS_BUGS = {
 
 TRANSACTION_BUGS = dict.fromkeys(["BUG_NO_FENCE", "BUG_ANY_RETRY_IS_PROOF",
                                   "BUG_ABORT_KEEPS_CONNECTION", "BUG_UPDATE_HAS_NO_NUMBER"], "")
+TRANSACTION_BUGS["BUG_STORED_OFFSETS_KEEP_CONNECTION"] = "OFFSETS=1"
 
 
 @dataclass(frozen=True)
@@ -245,7 +246,8 @@ def main() -> int:
     checks += list_checks("freshness.pml", FRESHNESS_CONFIGURATIONS, FRESHNESS_BUGS)
     checks += list_checks("wal_copies.pml", WAL_CONFIGURATIONS, WAL_BUGS)
     checks += list_checks("saved_witness.pml", SAVED_WITNESS_CONFIGURATIONS, SAVED_WITNESS_BUGS)
-    checks += list_checks("transactions.pml", {"transactions": ""}, TRANSACTION_BUGS)
+    checks += list_checks("transactions.pml", {"transactions": "", "offsets": "OFFSETS=1"},
+                          TRANSACTION_BUGS)
     if arguments.large:
         checks += list_checks("vsr.pml", LARGE_CONFIGURATIONS, {})
         checks += list_checks("freshness.pml", LARGE_FRESHNESS_CONFIGURATIONS, {})

@@ -5,11 +5,18 @@
  *
  * A request names neither its transaction nor its attempt, as in Kafka's protocol. The producer can
  * abandon its connection with a request on its way, which then arrives at any later time. Every
- * update of the coordinator can arrive any number of times, in any order.
+ * update of the coordinator can arrive any number of times, in any order. The producer can also
+ * repeat a stored batch on the same connection, as after an error for an unknown outcome.
+ *
+ * With OFFSETS, the partition is a group's coordinator, and a batch is a TxnOffsetCommit, which has
+ * no sequence.
  */
 #define TRANSACTION_COUNT 3
 #define MAX_ABANDON_COUNT 2
 #define NONE 255
+#ifndef OFFSETS
+#define OFFSETS 0
+#endif
 
 mtype = { add, produce, commit, abort, accepted, refused };
 
@@ -48,6 +55,14 @@ bool has_batch;
    request.proven_version == fence.version)
 #endif
 
+#ifdef BUG_ABORT_KEEPS_CONNECTION
+#define ABORT_ENDS_CONNECTION false
+#elif defined(BUG_STORED_OFFSETS_KEEP_CONNECTION)
+#define ABORT_ENDS_CONNECTION (!has_batch)
+#else
+#define ABORT_ENDS_CONNECTION true
+#endif
+
 inline bind_connection(fence, request) {
   if
   :: fence.connection != request.connection -> fence.connection = request.connection; fence.version++
@@ -70,11 +85,11 @@ inline handle_produce(request, is_current) {
   :: else ->
     /* A batch of an earlier transaction has the expected sequence if its client reuses that. */
     if
-    :: request.transaction < partition_position / 2 && is_committed[request.transaction]
+    :: !OFFSETS && request.transaction < partition_position / 2 && is_committed[request.transaction]
     :: else -> assert(request.transaction == partition_position / 2); has_batch = true
     fi;
     if
-    :: partition_fence.version > 0 -> bind_connection(partition_fence, request)
+    :: OFFSETS || partition_fence.version > 0 -> bind_connection(partition_fence, request)
     :: else
     fi;
     respond(is_current, accepted, 0)
@@ -126,14 +141,12 @@ inline deliver_update(position) {
       /* The transaction is decided, and a committed one has its batch. */
       assert(partition_position < coordinator_position);
       assert(!is_committed[partition_position / 2] || has_batch);
-      has_batch = false;
       if
-#ifndef BUG_ABORT_KEEPS_CONNECTION
-      :: !is_committed[partition_position / 2] ->
+      :: !is_committed[partition_position / 2] && ABORT_ENDS_CONNECTION ->
         partition_fence.connection = NONE; partition_fence.version++
-#endif
       :: else -> partition_fence.version = partition_fence.version + (partition_fence.version > 0)
-      fi
+      fi;
+      has_batch = false
     :: else
     fi;
     partition_position = position
@@ -150,6 +163,7 @@ init {
   byte index;
   current.kind = add;
   coordinator_fence.version = 1;
+  partition_fence.connection = NONE;
   do
   :: atomic { IS_RUNNING && response == 0 -> deliver_request(current, true) }
   :: atomic { response == refused -> response = 0; current.proven_version = refusal_version }
@@ -158,6 +172,7 @@ init {
       current.proven_version = 0;
       if
       :: current.kind == add -> current.kind = produce
+      :: current.kind == produce
       :: current.kind == produce -> current.kind = commit
       :: current.kind == produce -> current.kind = abort
       :: else -> current.kind = add; current.transaction++

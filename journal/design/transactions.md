@@ -31,16 +31,38 @@ row, and stopped the node. The primary now lists the expired rows, and refuses t
 | For batches, only detect a collision of sequences | Free, but a late batch commits if the client sends no other to that partition. |
 | A replicated owner, and a proof that the node attaches after it has sent the refusal | Chosen |
 
-The model has 43,962 states, and finds a counterexample for each of four seeded bugs.
+The model finds a counterexample for each of five seeded bugs.
 
 At first every abort made the next TxnOffsetCommit prove itself. librdkafka 2.0.2 backs off for 500 ms there, so the transaction after an abort took 510 to 535 ms
-instead of about 10 (a development build on a loaded machine). The participant now knows whether a commit is outstanding. A data partition cannot know that, and
-costs one `retry.backoff.ms` after each abort.
+instead of about 10 (a development build on a loaded machine). The participant then skipped the proof if the announced commit had arrived. That was wrong
+(bug 2970): the late request can be the retry of a stored commit, or a second commit that franz-go does not announce. The model had no offsets and no retry on the
+same connection. It now has both, and the 500 ms are back. A data partition costs one `retry.backoff.ms` after each abort.
+
+The record first kept one committed producer, so a successor's commit made the retry of an earlier one fail (bug 2971). It keeps 16, because each entry holds the whole record.
+
+## Participants that never answer
+
+A sealed partition or a deleted topic without a majority blocked its transactional ID (bug 4972).
+
+| Option | Result |
+|---|---|
+| Count the marker as delivered | After an undelete, the next update would abort a committed transaction. |
+| Keep the decision, and let no request wait for it | Chosen. Refusing such participants in new transactions bounds the stored decisions. |
 
 ## The simulator
 
 Of the first 400 seeds with transactions, one failed: `upgrade revert` started before the partitions had reported their blocker, and then waited for ever
-with producers refused. That is the existing rule for a blocker that appears late, and a finalize ends it. Seeds with transactions therefore start no revert.
+with producers refused. The belief that a finalize ends this was wrong (bug 4973): it waited for the blocked partition to convert. It now needs only the floors.
+
+The race itself is open (bug 4751). Compaction has none, because its blocker is a topic setting that the control group orders with the revert.
+
+| Option | Result |
+|---|---|
+| Wait for fresh reports | Narrows the race, but a transaction can still open after the last report. |
+| Undo the revert when a blocker appears | The metadata does not distinguish it from the revert of one canary topic, and converted coordinators have dropped their IDs. |
+| A replicated first phase, in which each primary refuses new transactions and then reports | Closes it. Not built. |
+
+Seeds with transactions change formats like the others. If a revert has started, they finalize after the faults, as the manual says.
 
 Five mutations were applied together, and each failed the unit test that its patch names. The simulator was not run against them.
 

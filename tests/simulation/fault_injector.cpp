@@ -390,8 +390,6 @@ void FaultInjector::add_admin_operations() {
     }
   });
   add_fault("format_change", 5, [this](SimulatedNode&) {
-    // A revert that starts before the partitions report their blocker refuses transactions.
-    if (plan_.transactional_producer_count > 0) return;
     cluster_.post_admin_call(choose_value(random_, {"upgrade.finalize", "upgrade.revert"}),
                              json::object());
   });

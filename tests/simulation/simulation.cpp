@@ -53,6 +53,7 @@ class Simulation {
     inject_faults();
     // This can stop a pass at any step.
     if (plan_.is_compacted) set_cleanup_policy("delete");
+    if (transactions_) finalize_after_revert();
     check_recovery();
     if (plan_.is_compacted) check_compaction();
     SimulationResult result{.mutation_count = cluster_.get_mutation_count(),
@@ -249,6 +250,20 @@ class Simulation {
           return is_set || result.error().code == ErrorCode::kInvalidArgument;
         });
     return is_set;
+  }
+
+  // A revert that starts before the partitions report their transactions refuses the producers
+  // until a finalize (bug 4751).
+  void finalize_after_revert() {
+    bool is_reverted = false;
+    cluster_.repeat_admin_call("upgrade.status", json::object(), [&](const Result<json>& status) {
+      is_reverted = status && status->at("format_level") < plan_.node.format_versions.max.value;
+      return status.has_value();
+    });
+    if (!is_reverted) return;
+    log_info("event=simulator_finalizes_after_revert");
+    injector_.finish_decommission();
+    cluster_.poll_admin_call("upgrade.finalize", json::object());
   }
 
   // Returns the start of the log and its records.

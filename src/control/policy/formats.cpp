@@ -107,6 +107,23 @@ std::string find_unfinished_step(const ClusterView& view, const std::set<TopicId
   return step;
 }
 
+// Whether the pending finalize undoes a revert that a group blocks. The nodes of that group never
+// report their conversion, but the revert has not lowered their floors.
+bool undoes_blocked_revert(const ClusterView& view) {
+  const ClusterMetadata& metadata = view.get_metadata();
+  if (metadata.formats.pending_finalize->previous_floor < metadata.formats.floor) return false;
+  for (const auto& node : view.list_nodes()) {
+    if (view.get_observation(node->id).report.format_floor < metadata.formats.floor) return false;
+  }
+  bool is_blocked = false;
+  metadata.for_each_group([&](GroupId group, const Assignment& /*assignment*/) {
+    const GroupObservation* report = view.find_serving_report(group);
+    is_blocked |= report != nullptr && !report->revert_blocker.empty() &&
+                  report->format_version > metadata.find_topic(group.topic)->format_version;
+  });
+  return is_blocked;
+}
+
 // Returns a condition that delays finalize but ends by itself.
 std::string find_finalize_delay(const ClusterView& view, const std::set<TopicId>& topics) {
   for (const auto& node : view.list_nodes()) {
@@ -336,7 +353,7 @@ void advance_format_change(ClusterView& view) {
   if (const std::optional<PendingFinalize>& pending = formats.pending_finalize) {
     if (!list_finalize_blockers(view, pending->version).empty()) {
       cancel_pending_finalize(view);
-    } else if (find_unconverted_node(view).empty()) {
+    } else if (find_unconverted_node(view).empty() || undoes_blocked_revert(view)) {
       clamp_versions(view, pending->topics, {.min = pending->version});
     }
     return;

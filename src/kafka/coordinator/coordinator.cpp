@@ -52,14 +52,16 @@ OffsetMap select_offsets(const OffsetMap& offsets, const std::set<std::uint32_t>
 class Coordinator final : public vsr::StateMachine {
  public:
   Coordinator(const io::Clock& clock, vsr::StateMachineHost& host, vsr::RequestRouter& router,
-              Function<TopicStatus(TopicId)> get_topic_status, std::size_t max_size)
+              Function<TopicStatus(TopicId)> get_topic_status,
+              Function<bool(GroupId)> is_partition_sealed, std::size_t max_size)
       : clock_(clock, 1s),
         host_(host),
         get_topic_status_(std::move(get_topic_status)),
+        is_partition_sealed_(std::move(is_partition_sealed)),
         max_size_(max_size),
         fence_(clock, host, state_, groups_),
-        transactions_({clock_, host, router, get_topic_status_, state_.get_transactions(), changes_,
-                       replies_}),
+        transactions_({clock_, host, router, get_topic_status_, is_partition_sealed_,
+                       state_.get_transactions(), changes_, replies_}),
         offset_participant_(state_, changes_, replies_) {}
 
   Result<> apply_entry(const format::Entry& entry) override {
@@ -630,6 +632,7 @@ class Coordinator final : public vsr::StateMachine {
   io::RunningClock clock_;
   vsr::StateMachineHost& host_;
   Function<TopicStatus(TopicId)> get_topic_status_;
+  Function<bool(GroupId)> is_partition_sealed_;
   const std::size_t max_size_;
   CoordinatorState state_;
 
@@ -663,8 +666,10 @@ class Coordinator final : public vsr::StateMachine {
 
 std::unique_ptr<vsr::StateMachine> create_coordinator(
     const io::Clock& clock, vsr::StateMachineHost& host, vsr::RequestRouter& router,
-    Function<TopicStatus(TopicId)> get_topic_status, std::size_t max_size) {
-  return std::make_unique<Coordinator>(clock, host, router, std::move(get_topic_status), max_size);
+    Function<TopicStatus(TopicId)> get_topic_status, Function<bool(GroupId)> is_partition_sealed,
+    std::size_t max_size) {
+  return std::make_unique<Coordinator>(clock, host, router, std::move(get_topic_status),
+                                       std::move(is_partition_sealed), max_size);
 }
 
 }  // namespace vrlog::kafka

@@ -19,6 +19,7 @@ enum class TopicStatus : std::uint8_t { kLive, kDeleted, kRemoved };
 // bytes, it admits no further groups or partitions.
 std::unique_ptr<vsr::StateMachine> create_coordinator(
     const io::Clock& clock, vsr::StateMachineHost& host, vsr::RequestRouter& router,
-    Function<TopicStatus(TopicId)> get_topic_status, std::size_t max_size = kMaxCoordinatorSize);
+    Function<TopicStatus(TopicId)> get_topic_status, Function<bool(GroupId)> is_partition_sealed,
+    std::size_t max_size = kMaxCoordinatorSize);
 
 }  // namespace vrlog::kafka

@@ -192,15 +192,12 @@ struct MemberSynced {
 struct OffsetProducer : partition::ParticipantState {
   // The commits of the open transaction. No two have the same group and partition.
   std::vector<OffsetsCommitted> commits;
-  // An AddOffsetsToTxn has announced a TxnOffsetCommit that has not arrived.
-  bool expects_commit = false;
 
   bool is_idle() const { return commits.empty(); }
 
   static void visit_fields(auto& self, auto& field) {
     partition::ParticipantState::visit_fields(self, field);
     field("commits", self.commits);
-    field("expects_commit", self.expects_commit);
   }
 };
 

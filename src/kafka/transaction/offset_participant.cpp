@@ -62,7 +62,6 @@ TransactionResponse OffsetParticipant::admit_commit(const TransactionalCommitQue
 void OffsetParticipant::store_commit(const TransactionalCommitQuery& query) {
   OffsetProducer producer = get_producer(query.producer.producer_id);
   producer.fence.bind_sender(query.sender);
-  producer.expects_commit = false;
   add_commit(producer, query.commit);
   store_producer(query.producer.producer_id, std::move(producer));
 }
@@ -70,19 +69,15 @@ void OffsetParticipant::store_commit(const TransactionalCommitQuery& query) {
 void OffsetParticipant::execute_update(const partition::TransactionUpdate& update,
                                        absl::FunctionRef<void(OffsetsCommitted)> publish_commit) {
   OffsetProducer producer = get_producer(update.producer_id);
-  const bool is_repeated = update.position == producer.position;
-  if (update.position < producer.position ||
-      (is_repeated && (!update.position.is_open || producer.expects_commit)))
-    return;
+  if (update.position <= producer.position) return;
   if (const std::optional<partition::Decision> decision = producer.find_decision(update)) {
     // The offsets precede the end, so a primary that finds only them publishes them again.
     for (OffsetsCommitted& commit : std::exchange(producer.commits, {})) {
       if (decision == partition::Decision::kCommit) publish_commit(std::move(commit));
     }
-    // A proof costs librdkafka 500 ms, so an abort demands one only if a commit may be on its way.
-    producer.end_transaction(producer.expects_commit && decision == partition::Decision::kAbort);
+    // A stored TxnOffsetCommit can precede a late one: its retry, or an unannounced second one.
+    producer.end_transaction(decision == partition::Decision::kAbort);
   }
-  producer.expects_commit = update.position.is_open;
   producer.advance_position(update);
   store_producer(update.producer_id, std::move(producer));
 }

@@ -1,5 +1,8 @@
 #include "kafka/transaction/transaction_coordinator.h"
 
+#include <algorithm>
+#include <vector>
+
 #include "base/checksum.h"
 #include "base/log.h"
 #include "base/probe.h"
@@ -15,8 +18,8 @@ using partition::TransactionUpdate;
 
 // No client gets a higher epoch, so that an abort can always fence it.
 constexpr std::int16_t kMaxClientEpoch = INT16_MAX - 1;
-// A transaction opens only while fewer are ending.
-constexpr std::size_t kMaxDecisionCount = 2;
+// A transaction opens only while fewer decisions are awaited.
+constexpr std::ptrdiff_t kMaxDecisionCount = 2;
 // Below the request timeout of every client.
 constexpr Duration kMaxHoldDuration = 2s;
 // A failover extends a timeout by at most this share, or kMinProgressIntervalMs.
@@ -30,7 +33,11 @@ void decide_transaction(TransactionRecord& record, bool is_commit, std::int16_t 
                               .is_commit = is_commit,
                               .next_epoch = next_epoch,
                               .participants = std::exchange(record.participants, {})});
-  if (is_commit) record.committed_producer = record.get_producer();
+  if (is_commit) {
+    std::vector<ProducerIdentity>& producers = record.committed_producers;
+    producers.push_back(record.get_producer());
+    if (producers.size() > kMaxCommittedProducerCount) producers.erase(producers.begin());
+  }
   record.position = {.epoch = next_epoch, .number = record.position.number + 1};
   record.elapsed_ms = 0;
 }
@@ -51,7 +58,7 @@ std::string get_state_name(const TransactionRecord& record) {
   if (!record.decisions.empty())
     return record.decisions.back().is_commit ? "PrepareCommit" : "PrepareAbort";
   if (record.start_time_ms < 0) return "Empty";
-  return record.committed_producer == record.get_producer() ? "CompleteCommit" : "CompleteAbort";
+  return record.has_committed(record.get_producer()) ? "CompleteCommit" : "CompleteAbort";
 }
 
 const TransactionRecord* TransactionCoordinator::find_record(
@@ -148,9 +155,18 @@ void TransactionCoordinator::handle_query(const AddParticipantsQuery& query, Req
     return owner_.replies.add_response(requester, refusal);
   if (query.participants.empty())
     return owner_.replies.add_response(requester, TransactionResponse{});
+  // This bounds the number of decisions that are stored but not awaited.
+  for (const GroupId participant : query.participants) {
+    if (const KafkaError error = check_participant(participant); error != kNoError)
+      return owner_.replies.add_response(requester, TransactionResponse{error});
+  }
   ActiveId& active = activate_id(transactional_id);
   TransactionRecord& record = active.record;
-  if (record.decisions.size() >= kMaxDecisionCount && !record.position.is_open)
+  const auto is_awaited = [&](const DecidedTransaction& decision) {
+    return is_decision_awaited(active, decision);
+  };
+  if (!record.position.is_open &&
+      std::ranges::count_if(record.decisions, is_awaited) >= kMaxDecisionCount)
     return respond_after_decisions(transactional_id, requester, std::nullopt);
   std::set<GroupId> participants = record.participants;
   participants.insert(query.participants.begin(), query.participants.end());
@@ -160,7 +176,7 @@ void TransactionCoordinator::handle_query(const AddParticipantsQuery& query, Req
   if (!std::exchange(record.position.is_open, true)) {
     active.start_time = owner_.clock.get_monotonic_time();
     record.start_time_ms = std::max(owner_.clock.get_wall_time().time_since_epoch(), 0ms).count();
-    if (record.committed_producer == query.producer) record.committed_producer = {};
+    std::erase(record.committed_producers, query.producer);
   }
   record.participants = std::move(participants);
   record.fence.bind_sender(query.sender);
@@ -204,12 +220,11 @@ void TransactionCoordinator::finish_registration_part(std::uint64_t registration
 void TransactionCoordinator::handle_query(const EndQuery& query, Requester& requester) {
   const TransactionRecord* known = find_record(query.transactional_id);
   // This holds also after the epoch has ended, so no error follows a decision to commit.
-  if (known != nullptr && known->committed_producer == query.producer &&
-      query.producer.producer_id >= 0 && query.is_commit)
+  if (known != nullptr && query.is_commit && known->has_committed(query.producer))
     return owner_.replies.add_response(requester, TransactionResponse{});
   TransactionResponse response = check_producer(query);
   if (response.error == kNoError && !known->position.is_open &&
-      (query.is_commit || known->committed_producer == query.producer))
+      (query.is_commit || known->has_committed(query.producer)))
     response.error = kInvalidTransactionState;
   if (response.error == kNoError) {
     TransactionRecord& record = activate_id(query.transactional_id).record;
@@ -295,10 +310,26 @@ void TransactionCoordinator::respond_after_decisions(const std::string& transact
       }));
 }
 
-void TransactionCoordinator::release_queries(ActiveId& active) {
-  const std::vector<DecidedTransaction>& decisions = active.record.decisions;
+KafkaError TransactionCoordinator::check_participant(GroupId participant) const {
+  if (owner_.get_topic_status(participant.topic) != TopicStatus::kLive)
+    return kUnknownTopicOrPartition;
+  return owner_.is_partition_sealed(participant) ? kPolicyViolation : kNoError;
+}
+
+bool TransactionCoordinator::is_decision_awaited(const ActiveId& active,
+                                                 const DecidedTransaction& decision) const {
+  const auto delivery = active.deliveries.find(decision.number);
+  return delivery == active.deliveries.end() ||
+         std::ranges::any_of(delivery->second, [this](const auto& entry) {
+           return check_participant(entry.first) == kNoError;
+         });
+}
+
+void TransactionCoordinator::release_queries(ActiveId& active) const {
   for (HeldQuery& held : std::exchange(active.held_queries, {})) {
-    if (decisions.empty() || decisions.front().number >= held.end_number) {
+    if (std::ranges::none_of(active.record.decisions, [&](const DecidedTransaction& decision) {
+          return decision.number < held.end_number && is_decision_awaited(active, decision);
+        })) {
       held.response ? held.requester.send_response(*held.response)
                     : held.requester.send_failure(vsr::Outcome::kNotExecuted);
     } else if (held.deadline <= owner_.clock.get_monotonic_time()) {
@@ -343,11 +374,13 @@ void TransactionCoordinator::finish_delivery(const std::string& transactional_id
   // The next tick sends it again.
   participants.at(participant) = false;
   if (has_succeeded) participants.erase(participant);
-  if (!participants.empty()) return;
-  active.deliveries.erase(number);
-  std::erase_if(active.record.decisions,
-                [number](const DecidedTransaction& decision) { return decision.number == number; });
-  active.has_unproposed_completion = true;
+  if (participants.empty()) {
+    active.deliveries.erase(number);
+    std::erase_if(active.record.decisions, [number](const DecidedTransaction& decision) {
+      return decision.number == number;
+    });
+    active.has_unproposed_completion = true;
+  }
   release_queries(active);
 }
 

@@ -12,6 +12,8 @@ namespace vrlog::kafka {
 
 // In one coordinator partition.
 inline constexpr std::size_t kMaxTransactionalIdCount = 100'000;
+// The epochs of one transactional ID whose last commit can be retried.
+inline constexpr std::size_t kMaxCommittedProducerCount = 16;
 // In one transaction.
 inline constexpr std::size_t kMaxParticipantCount = 10'000;
 
@@ -28,6 +30,7 @@ class TransactionCoordinator {
     const vsr::StateMachineHost& host;
     vsr::RequestRouter& router;
     Function<TopicStatus(TopicId)>& get_topic_status;
+    Function<bool(GroupId)>& is_partition_sealed;
     const TransactionState& state;
     // The owner proposes these after each query and tick, and then calls replies.
     std::list<CoordinatorChange>& changes;
@@ -99,7 +102,12 @@ class TransactionCoordinator {
   void deliver_decisions(const std::string& transactional_id);
   void finish_delivery(const std::string& transactional_id, std::uint64_t number,
                        GroupId participant, bool has_succeeded);
-  void release_queries(ActiveId& active);
+  // Returns kNoError unless participant is sealed or its topic is deleted.
+  protocol::KafkaError check_participant(GroupId participant) const;
+  // Whether queries wait for the delivery of decision. They do not wait for a participant that
+  // fails check_participant and may never answer. Its decision stays stored for an undelete.
+  bool is_decision_awaited(const ActiveId& active, const DecidedTransaction& decision) const;
+  void release_queries(ActiveId& active) const;
   void send_update(GroupId participant, const partition::TransactionUpdate& update,
                    Function<void(bool)> on_done);
   void check_id(const std::string& transactional_id, ActiveId& active);

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <set>
+#include <vector>
 
 #include "base/ids.h"
 #include "partition/transaction_protocol.h"
@@ -44,8 +46,8 @@ struct TransactionRecord {
   partition::TransactionPosition position;
   // The one that may initialize again although its epoch has ended.
   ProducerIdentity previous_producer;
-  // The one whose last transaction was committed.
-  ProducerIdentity committed_producer;
+  // The latest ones whose last transaction was committed, oldest first.
+  std::vector<ProducerIdentity> committed_producers;
   // The request that started the epoch. Absent if the coordinator did, by an abort.
   std::optional<Checksum> init_checksum;
   partition::ConnectionFence fence;
@@ -60,13 +62,16 @@ struct TransactionRecord {
   std::vector<DecidedTransaction> decisions;
 
   ProducerIdentity get_producer() const { return {producer_id, position.epoch}; }
+  bool has_committed(ProducerIdentity producer) const {
+    return std::ranges::count(committed_producers, producer) > 0;
+  }
   bool is_idle() const { return !position.is_open && decisions.empty(); }
 
   static void visit_fields(auto& self, auto& field) {
     field("producer_id", self.producer_id);
     field("position", self.position);
     field("previous_producer", self.previous_producer);
-    field("committed_producer", self.committed_producer);
+    field("committed_producers", self.committed_producers);
     field("init_checksum", self.init_checksum);
     field("fence", self.fence);
     field("timeout_ms", self.timeout_ms);

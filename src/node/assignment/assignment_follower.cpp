@@ -32,7 +32,12 @@ AssignmentFollower::AssignmentFollower(const Dependencies& dependencies, const R
       founding_proof_(resources.founding_proof),
       saved_proofs_(recovered),
       coordinator_type_(resources.loop, dependencies.router,
-                        std::bind_front(&AssignmentFollower::get_topic_status, this)),
+                        std::bind_front(&AssignmentFollower::get_topic_status, this),
+                        [this](GroupId group) {
+                          const control::Assignment* assignment =
+                              metadata_ ? metadata_->find_assignment(group) : nullptr;
+                          return assignment != nullptr && assignment->is_sealed;
+                        }),
       replicas_({.options = dependencies.options,
                  .network = dependencies.network,
                  .caller = dependencies.caller,

@@ -13,7 +13,8 @@ Result<std::unique_ptr<vsr::StateMachine>> ControlGroupType::create_machine(
 Result<std::unique_ptr<vsr::StateMachine>> CoordinatorGroupType::create_machine(
     const replica::MachineArguments& arguments) const {
   return kafka::create_coordinator(loop_, arguments.host, router_,
-                                   std::bind_front(get_topic_status_, arguments.group));
+                                   std::bind_front(get_topic_status_, arguments.group),
+                                   is_partition_sealed_);
 }
 
 Result<std::unique_ptr<vsr::StateMachine>> PartitionGroupType::create_machine(

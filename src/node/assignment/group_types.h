@@ -26,8 +26,12 @@ class CoordinatorGroupType final : public replica::GroupType {
   using StatusLookup = std::function<kafka::TopicStatus(GroupId, TopicId)>;
 
   CoordinatorGroupType(io::EventLoop& loop, vsr::RequestRouter& router,
-                       StatusLookup get_topic_status)
-      : loop_(loop), router_(router), get_topic_status_(std::move(get_topic_status)) {}
+                       StatusLookup get_topic_status,
+                       std::function<bool(GroupId)> is_partition_sealed)
+      : loop_(loop),
+        router_(router),
+        get_topic_status_(std::move(get_topic_status)),
+        is_partition_sealed_(std::move(is_partition_sealed)) {}
 
   Result<std::unique_ptr<vsr::StateMachine>> create_machine(
       const replica::MachineArguments& arguments) const override;
@@ -36,6 +40,7 @@ class CoordinatorGroupType final : public replica::GroupType {
   io::EventLoop& loop_;
   vsr::RequestRouter& router_;
   StatusLookup get_topic_status_;
+  std::function<bool(GroupId)> is_partition_sealed_;
 };
 
 // The partitions of users' topics. Their state machines are partition::Partition objects.

@@ -5,11 +5,10 @@ import pytest
 from harness.commands import wait_until
 from harness.scenarios.transaction_requests import (
     AddOffsetsRequest, EndRequest, call_until_success, initialize_producer, make_offset_commit)
-from harness.symptoms import check_symptom
 
 
 @pytest.mark.parametrize("is_first_attempt_applied", [
-    False, pytest.param(True, marks=[pytest.mark.known_bug(2970), pytest.mark.bug(2970)])])
+    False, pytest.param(True, marks=pytest.mark.bug(2970))])
 def test_late_offset_commit_joins_no_transaction(start_fault_cluster, connect_client,
                                                  is_first_attempt_applied):
     """A client retries an applied TxnOffsetCommit if a failover has hidden its outcome."""
@@ -28,12 +27,11 @@ def test_late_offset_commit_joins_no_transaction(start_fault_cluster, connect_cl
     call_until_success(client, EndRequest(*producer, True))
     wait_until(lambda: client.fetch_committed_offset("group", partition=1) == (0, 3), "the commit")
     result = client.fetch_committed_offset("group", partition=0)
-    with check_symptom():
-        assert result == (0, -1)
+    assert result == (0, -1)
 
 
 @pytest.mark.parametrize("has_successor_committed", [
-    False, pytest.param(True, marks=[pytest.mark.known_bug(2971), pytest.mark.bug(2971)])])
+    False, pytest.param(True, marks=pytest.mark.bug(2971))])
 def test_retry_of_commit_succeeds_after_fencing(start_fault_cluster, connect_client,
                                                 has_successor_committed):
     def commit_transaction(producer):
@@ -48,5 +46,4 @@ def test_retry_of_commit_succeeds_after_fencing(start_fault_cluster, connect_cli
     if has_successor_committed:
         commit_transaction(successor)
     response = client.call_api(EndRequest(*fenced_producer, True))
-    with check_symptom():
-        assert response.error_code == 0
+    assert response.error_code == 0

@@ -3,7 +3,6 @@
 import pytest
 
 from harness.clients.transactions import create_transactional_producer, write_transaction
-from harness.symptoms import check_symptom
 
 
 def revert_before_report(cluster):
@@ -22,7 +21,6 @@ def revert_before_report(cluster):
     raise AssertionError("each revert was refused")
 
 
-@pytest.mark.known_bug(4973)
 @pytest.mark.bug(4973)
 def test_finalize_ends_blocked_revert(start_fault_cluster):
     cluster = start_fault_cluster(1, 1, 1)
@@ -30,5 +28,4 @@ def test_finalize_ends_blocked_revert(start_fault_cluster):
     assert "unfinished" in cluster.run_admin("upgrade", "revert", "--format-version=7",
                                              expected_status=1).stderr
     result = cluster.run_admin("upgrade", "finalize", "--timeout=15s", expected_status=None)
-    with check_symptom():
-        assert result.returncode == 0, result.stderr
+    assert result.returncode == 0, result.stderr

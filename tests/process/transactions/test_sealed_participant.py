@@ -5,11 +5,10 @@ import pytest
 from harness.clients.transactions import create_transactional_producer, write_transaction
 from harness.commands import wait_until
 from harness.scenarios.transaction_requests import InitRequest
-from harness.symptoms import check_symptom
 
 
 @pytest.mark.parametrize("is_transaction_open", [
-    False, pytest.param(True, marks=[pytest.mark.known_bug(4972), pytest.mark.bug(4972)])])
+    False, pytest.param(True, marks=pytest.mark.bug(4972))])
 def test_producer_starts_after_partition_is_sealed(start_fault_cluster, connect_client,
                                                    is_transaction_open):
     cluster = start_fault_cluster(3, 1, 1)
@@ -23,6 +22,5 @@ def test_producer_starts_after_partition_is_sealed(start_fault_cluster, connect_
     cluster.run_admin("partition", "seal", "events", 0, "--force")
 
     client = connect_client(cluster, lost_node_id % 3 + 1)
-    with check_symptom():
-        wait_until(lambda: client.call_api(InitRequest("billing", 60_000)).error_code == 0,
-                   "the success of InitProducerId", 10)
+    wait_until(lambda: client.call_api(InitRequest("billing", 60_000)).error_code == 0,
+               "the success of InitProducerId", 10)

@@ -89,6 +89,9 @@ class LocalRouter : public vsr::RequestRouter {
   FormatVersion format_version = format::kFormat1;
   std::size_t max_coordinator_size = kMaxCoordinatorSize;
   std::set<TopicId> deleted_topics;
+  // Deleted, but not purged.
+  std::set<TopicId> restorable_topics;
+  std::set<GroupId> sealed_groups;
   std::set<GroupId> held_groups;
   std::vector<Submission> held_requests;
   std::map<GroupId, Duration> reply_delays;
@@ -130,9 +133,10 @@ class LocalRouter : public vsr::RequestRouter {
     return create_coordinator(
         loop_, replica.host, *this,
         [this](TopicId topic) {
+          if (restorable_topics.contains(topic)) return TopicStatus::kDeleted;
           return deleted_topics.contains(topic) ? TopicStatus::kRemoved : TopicStatus::kLive;
         },
-        max_coordinator_size);
+        [this](GroupId group) { return sealed_groups.contains(group); }, max_coordinator_size);
   }
 
   Replica& get_replica(GroupId group) {

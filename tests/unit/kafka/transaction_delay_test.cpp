@@ -94,6 +94,17 @@ TEST_F(Transactions, LateOffsetsDoNotJoinTheNextTransaction) {
   EXPECT_EQ(fetch_offset().offset, -1);
 }
 
+// Bug 2970.
+TEST_F(Transactions, LateRetryOfStoredOffsetsDoesNotJoinTheNextTransaction) {
+  ASSERT_EQ(producer.commit_offset(1), kNoError);
+  ASSERT_EQ(successor.abort_transaction(), kNoError);
+  ASSERT_EQ(successor.add_group(), kNoError);
+  EXPECT_EQ(producer.send_once(producer.make_commit(1)), kCoordinatorLoadInProgress);
+  ASSERT_EQ(successor.commit_transaction(), kNoError);
+  world.run_for(5ms);
+  EXPECT_EQ(fetch_offset().offset, -1);
+}
+
 TEST_F(Transactions, RepeatedUpdatesLeaveTheNextTransactionOpen) {
   ASSERT_EQ(producer.write_record(0, "first"), kNoError);
   router.held_groups = {get_partition(0)};

@@ -1,4 +1,5 @@
 #include "base/user_names.h"
+#include "kafka/transaction/transaction_coordinator.h"
 #include "kafka/transaction/transaction_state.h"
 #include "transaction_fixture.h"
 
@@ -122,6 +123,23 @@ TEST_F(Transactions, NoErrorFollowsTheDecisionToCommit) {
   EXPECT_EQ(producer.send_once(commit), kNoError);
 }
 
+// Bug 2971.
+TEST_F(Transactions, RetryOfACommitSucceedsAfterCommitsOfLaterEpochs) {
+  ASSERT_EQ(producer.write_record(0, "aborted"), kNoError);
+  const EndTxnRequest fenced_commit = producer.make_end(true);
+  std::vector<EndTxnRequest> commits;
+  while (commits.size() <= kMaxCommittedProducerCount) {
+    ASSERT_EQ(successor.initialize_producer(), kNoError);
+    ASSERT_EQ(successor.write_record(1, "a"), kNoError);
+    commits.push_back(successor.make_end(true));
+    ASSERT_EQ(successor.commit_transaction(), kNoError);
+    EXPECT_EQ(producer.send_once(fenced_commit), kProducerFenced);
+  }
+  router.fail_over_coordinator();
+  for (std::size_t index = 0; index < commits.size(); ++index)
+    EXPECT_EQ(producer.send_once(commits[index]), index > 0 ? kNoError : kProducerFenced) << index;
+}
+
 TEST_F(Transactions, UnknownOutcomeIsNotCoordinator) {
   ASSERT_EQ(producer.write_record(0, "a"), kNoError);
   router.held_groups = {{kConsumerGroupTopic, 0}};
@@ -204,6 +222,40 @@ TEST_F(Transactions, PurgedTopicCountsAsEnded) {
   EXPECT_EQ(describe_transaction().state, "CompleteCommit");
 }
 
+// Bug 4972.
+TEST_F(Transactions, SealedParticipantsWithoutAPrimaryBlockNoLaterTransaction) {
+  for (std::int32_t index = 0; index < 2; ++index) {
+    ASSERT_EQ(producer.write_record(index, "a"), kNoError);
+    router.held_groups.insert(get_partition(index));
+    ASSERT_EQ(producer.commit_transaction(), kNoError);
+  }
+  EXPECT_EQ(producer.initialize_producer(), kConcurrentTransactions);
+  router.sealed_groups = router.held_groups;
+  ASSERT_EQ(producer.initialize_producer(), kNoError);
+  EXPECT_EQ(producer.send_once(producer.make_add(0)), kPolicyViolation);
+  ASSERT_EQ(producer.write_record(2, "b"), kNoError);
+  ASSERT_EQ(producer.commit_transaction(), kNoError);
+  EXPECT_EQ(read_committed(2), Values{"b"});
+}
+
+// Bug 4972.
+TEST_F(Transactions, DeletedTopicWithoutAPrimaryGetsItsMarkerAfterAnUndelete) {
+  ASSERT_EQ(producer.write_record(0, "a"), kNoError);
+  router.held_groups = {get_partition(0)};
+  router.restorable_topics = {kFirstUserTopic};
+  ASSERT_EQ(producer.commit_transaction(), kNoError);
+  ASSERT_EQ(producer.initialize_producer(), kNoError);
+  for (int index = 0; index < 3; ++index) {
+    ASSERT_EQ(producer.add_group(), kNoError);
+    ASSERT_EQ(producer.abort_transaction(), kNoError);
+  }
+  router.held_requests.clear();
+  router.held_groups.clear();
+  router.restorable_topics.clear();
+  router.fail_over_coordinator();
+  EXPECT_EQ(read_committed(0), Values{"a"});
+}
+
 TEST_F(Transactions, TransactionEndsOnAFullDiskAndBehindTheLogStart) {
   ASSERT_EQ(producer.write_record(0, "a"), kNoError);
   ASSERT_EQ(producer.write_record(0, "b"), kNoError);
@@ -227,11 +279,13 @@ TEST_F(Transactions, PendingOffsetIsUnstableUntilALaterCommitReplacesIt) {
   EXPECT_EQ(fetch_offset().offset, 3);
 }
 
-TEST_F(Transactions, AbortCostsAnsweredOffsetsNoRetry) {
+TEST_F(Transactions, AbortCostsOffsetsOneRetry) {
   ASSERT_EQ(producer.commit_offset(5), kNoError);
   ASSERT_EQ(producer.abort_transaction(), kNoError);
   ASSERT_EQ(producer.commit_offset(6), kNoError);
-  EXPECT_EQ(producer.retry_count, 0);
+  ASSERT_EQ(producer.commit_transaction(), kNoError);
+  ASSERT_EQ(producer.commit_offset(7), kNoError);
+  EXPECT_EQ(producer.retry_count, 1);
 }
 
 TEST_F(Transactions, OffsetsOfAnotherGenerationAreRefused) {
