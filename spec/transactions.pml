@@ -6,7 +6,7 @@
  * A request names neither its transaction nor its attempt, as in Kafka's protocol. The producer can
  * abandon its connection with a request on its way, which then arrives at any later time. Every
  * update of the coordinator can arrive any number of times, in any order. The producer can also
- * repeat a stored batch on the same connection, as after an error for an unknown outcome.
+ * repeat a stored batch on the same connection, as after a retriable error of another partition.
  *
  * With OFFSETS, the partition is a group's coordinator, and a batch is a TxnOffsetCommit, which has
  * no sequence.

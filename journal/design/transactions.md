@@ -35,7 +35,7 @@ The model finds a counterexample for each of five seeded bugs.
 
 At first every abort made the next TxnOffsetCommit prove itself. librdkafka 2.0.2 backs off for 500 ms there, so the transaction after an abort took 510 to 535 ms
 instead of about 10 (a development build on a loaded machine). The participant then skipped the proof if the announced commit had arrived. That was wrong
-(bug 2970): the late request can be the retry of a stored commit, or a second commit that franz-go does not announce. The model had no offsets and no retry on the
+(bug 2970): the late request can be a second commit without an AddOffsetsToTxn, such as the retry after one partition's error. The model had no offsets and no retry on the
 same connection. It now has both, and the 500 ms are back. A data partition costs one `retry.backoff.ms` after each abort.
 
 The record first kept one committed producer, so a successor's commit made the retry of an earlier one fail (bug 2971). It keeps 16, because each entry holds the whole record.
