@@ -21,7 +21,7 @@ TEST(LoadMeter, ReportsOnlyTheLastInterval) {
   EXPECT_NEAR(meter.add_load({}).append_p99_us, 1536, 1);
 
   meter.add_sample(MonotonicTime(16s), shards);
-  EXPECT_EQ(meter.add_load({}), control::NodeReport{});
+  EXPECT_EQ(meter.add_load({}), control::NodeReport{.load = control::LoadSample{}});
 }
 
 TEST(LoadMeter, SamplesMoreOftenAfterBoot) {
