@@ -1,5 +1,7 @@
 """A transaction that starts together with a revert."""
 
+import time
+
 import pytest
 
 from harness.clients.transactions import create_transactional_producer, write_transaction
@@ -18,6 +20,8 @@ def revert_before_report(cluster):
             return
         # The report of the partition or of the coordinator came first.
         cluster.run_admin("topic", "delete", topic, "--purge")
+        # Without this interval, every report of the coordinator can have an open transaction.
+        time.sleep(2)
     raise AssertionError("each revert was refused")
 
 
