@@ -47,3 +47,35 @@ A profile of one upgrade under very uneven traffic showed these uninterrupted pi
 | Closing a replica passes through four disk queues, also if they are empty | Many short ones | None |
 
 No budget limits the frames or advances of one iteration, so the limit of 2 ms is not met. The gain of each change alone was not measured.
+
+## On a machine of its own
+
+`48345045` with the prefetch switch below, on a 32-vCPU EPYC guest, three runs. Three cases ran at once on separate cores: `dense-roll`,
+`uneven-roll` and then `idle`, which shared one disk, and `wide-capacity` on tmpfs. That raised the steady p99.9 to 9 to 39 ms.
+**No earlier release ran beside them,** so the table compares with the targets only. An upgrade has nine samples, one for each node and run.
+
+| Median (range) | 1,200 replicas | 10,000 replicas | Target |
+|---|---|---|---|
+| Upgrade: longest stall, ms | 20 (12.5 to **44**) | **118** (33 to 295) | 25; 50 |
+| Its p99.9, ms | 16 (11 to 26) | 56 (18 to 85) | |
+| Its longest append on the server, bucket in ms | 16 to 33 | 33 to 131 | |
+| Its duration, s | 2.8 to 3.5 | 11 to 14 | 20 |
+| Its errors and retries | 0 | 0 | 0 |
+| Stop and start: longest stall, ms | 104 (102 to 104) | 103 (103 to **244**) | 200 |
+| Crash: longest stall of any partition through librdkafka 2.0.2, ms | 121 (119 to 122) | 283 (260 to 340) | 400 |
+| Longest iteration of any event, bucket in ms | **33 to 131** | **66 to 262** | 2 |
+| Segment writes a second on a node | 5 to 11 | 14 to 27 | |
+| Idle, % of a core | 1.4 (1.1 to 1.5), with 1,000 | 1.3 (1.2 to 1.4) | 2 |
+| Idle, resident KiB for each replica on the largest node | | **21.9** (21.6 to 21.9) | 20 |
+
+The longest iteration includes those of a new process before it has clients. With 1,200 replicas it exceeds every append on the
+server in most events, so it is probably the boot; I did not trace it. Resident memory includes the executable's pages. Anonymous
+memory was 18.2 to 19.4 KiB for each replica on the loaded machine.
+
+| `wide-capacity`, six runs each | Appends/s on 1,200 partitions | Over the rate on 24 |
+|---|---|---|
+| As released | 149,000 (145,000 to 163,000) | **0.21** (0.195 to 0.211); the target is 0.4 |
+| With a prefetch of the replica and its partition before each advance (`0889d01f`) | 153,000 (143,000 to 166,000) | 0.21 (0.198 to 0.238) |
+
+The prefetch gains nothing beyond the noise, and is removed. It does not reach the log's entries, the producer table or the tail
+blocks, which are allocations of their own.
