@@ -4,6 +4,7 @@
 #include "kafka/connection/advertised_versions.h"
 #include "kafka/protocol/metadata.h"
 #include "kafka/protocol/sasl.h"
+#include "kafka/protocol/transactions.h"
 
 namespace vrlog::kafka {
 namespace {
@@ -29,6 +30,11 @@ constexpr std::int32_t kMaxStartupCorrelationId = 15;
 constexpr std::array kNegotiationApiKeys{protocol::ApiVersionsRequest::kApi.key,
                                          protocol::SaslHandshakeRequest::kApi.key,
                                          protocol::SaslAuthenticateRequest::kApi.key};
+// What a transactional producer sends besides Metadata, InitProducerId and Produce.
+constexpr std::array kTransactionApiKeys{
+    protocol::FindCoordinatorRequest::kApi.key, protocol::AddPartitionsToTxnRequest::kApi.key,
+    protocol::AddOffsetsToTxnRequest::kApi.key, protocol::TxnOffsetCommitRequest::kApi.key,
+    protocol::EndTxnRequest::kApi.key};
 // The software names of clients that do not wrap librdkafka.
 constexpr std::array<std::string_view, 3> kIndependentLibraries{"kafka-python", "sarama", "kgo"};
 
@@ -41,6 +47,9 @@ void ClientHints::record_call(const protocol::RequestFrame& frame) {
   if (frame.api_key == protocol::MetadataRequest::kApi.key) {
     use_ = std::max(use_, Use::kMetadata);
   } else if (frame.api_key == protocol::InitProducerIdRequest::kApi.key) {
+    use_ = std::max(use_, Use::kProducerId);
+  } else if (!has_software_name() && std::ranges::count(kTransactionApiKeys, frame.api_key) > 0) {
+    // It may be a KafkaJS producer, which still needs_single_leader.
     use_ = std::max(use_, Use::kProducerId);
   } else if (std::ranges::count(kNegotiationApiKeys, frame.api_key) == 0) {
     use_ = Use::kOther;

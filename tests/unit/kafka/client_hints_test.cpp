@@ -82,6 +82,27 @@ TEST_F(ClientHint, GivesKafkajsNoAddressTwice) {
               ElementsAre("1=node-1"));
 }
 
+// Bug 2975.
+TEST_F(ClientHint, GivesTransactionalKafkajsProducerOneLeader) {
+  const auto count_leaders = [this] {
+    const MetadataResponse response =
+        client.call_broker(MetadataRequest{}, kKafkajsMetadataVersion);
+    std::set<std::int32_t> leader_ids;
+    for (const auto& partition : response.topics.at(0).partitions)
+      leader_ids.insert(partition.leader_id);
+    return leader_ids.size();
+  };
+  client.call_broker(FindCoordinatorRequest{"billing", 1});
+  client.call_broker(AddPartitionsToTxnRequest{});
+  client.call_broker(AddOffsetsToTxnRequest{});
+  client.call_broker(FindCoordinatorRequest{"group"});
+  client.call_broker(TxnOffsetCommitRequest{});
+  client.call_broker(EndTxnRequest{});
+  EXPECT_EQ(count_leaders(), 1);
+  client.get_end_offset(0);
+  EXPECT_GT(count_leaders(), 1);
+}
+
 TEST_F(ClientHint, RefusesNoBatchOfClientWithoutSoftwareName) {
   EXPECT_EQ(append_batch(0), kNoError);
   avoid_second_node();
