@@ -38,6 +38,9 @@ instead of about 10 (a development build on a loaded machine). The participant t
 (bug 2970): the late request can be a second commit without an AddOffsetsToTxn, such as the retry after one partition's error. The model had no offsets and no retry on the
 same connection. It now has both, and the 500 ms are back. A data partition costs one `retry.backoff.ms` after each abort.
 
+That made KafkaJS fail `sendOffsets` after each abort, because it does not retry `COORDINATOR_LOAD_IN_PROGRESS` there. Clients without a software name
+get `UNKNOWN_TOPIC_OR_PARTITION`, which it retries.
+
 The record first kept one committed producer, so a successor's commit made the retry of an earlier one fail (bug 2971). It keeps 16, because each entry holds the whole record.
 
 ## Participants that never answer

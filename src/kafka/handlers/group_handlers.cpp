@@ -394,10 +394,11 @@ void handle_request(const CallPointer& call, const TxnOffsetCommitRequest& reque
   auto on_response = [call,
                       response = std::move(response)](const TransactionResponse& result) mutable {
     if (!call->is_active()) return;
-    // If the commit is stored, nothing expects its retry, which must therefore prove itself.
-    if (result.error == kNotCoordinator)
-      call->get_connection().close_after_responses("the outcome of a TxnOffsetCommit is unknown");
-    set_commit_error(response.topics, record_producer_response(*call, result));
+    KafkaError error = record_producer_response(*call, result);
+    // KafkaJS, which sends no software name, does not retry COORDINATOR_LOAD_IN_PROGRESS here.
+    if (result.fence_version != 0 && !call->get_connection().get_hints().has_software_name())
+      error = kUnknownTopicOrPartition;
+    set_commit_error(response.topics, error);
     call->send_response<TxnOffsetCommitRequest>(response);
   };
   const auto partition = locate_transaction(*call, Right::kWrite, request.transactional_id)

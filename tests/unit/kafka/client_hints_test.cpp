@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "kafka/connection/client_hints.h"
 #include "test_broker.h"
 

@@ -89,6 +89,7 @@ TEST_F(Transactions, LateOffsetsDoNotJoinTheNextTransaction) {
   const TxnOffsetCommitRequest late_commit = producer.make_commit(2);
   ASSERT_EQ(successor.abort_transaction(), kNoError);
   ASSERT_EQ(successor.add_group(), kNoError);
+  producer.call_broker(ApiVersionsRequest{"librdkafka"});
   EXPECT_EQ(producer.send_once(late_commit), kCoordinatorLoadInProgress);
   ASSERT_EQ(successor.commit_transaction(), kNoError);
   EXPECT_EQ(fetch_offset().offset, -1);
@@ -99,7 +100,8 @@ TEST_F(Transactions, LateRetryOfStoredOffsetsDoesNotJoinTheNextTransaction) {
   ASSERT_EQ(producer.commit_offset(1), kNoError);
   ASSERT_EQ(successor.abort_transaction(), kNoError);
   ASSERT_EQ(successor.add_group(), kNoError);
-  EXPECT_EQ(producer.send_once(producer.make_commit(1)), kCoordinatorLoadInProgress);
+  // The client has sent no software name, like KafkaJS, which retries this error.
+  EXPECT_EQ(producer.send_once(producer.make_commit(1)), kUnknownTopicOrPartition);
   ASSERT_EQ(successor.commit_transaction(), kNoError);
   world.run_for(5ms);
   EXPECT_EQ(fetch_offset().offset, -1);

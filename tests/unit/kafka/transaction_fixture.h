@@ -37,7 +37,8 @@ class ProducerConnection : public TestClient {
   KafkaError send_with_retry(const auto& request) {
     const KafkaError error = send_once(request);
     const bool needs_proof = error == kConcurrentTransactions || error == kNotEnoughReplicas ||
-                             error == kCoordinatorLoadInProgress;
+                             error == kCoordinatorLoadInProgress ||
+                             error == kUnknownTopicOrPartition;
     retry_count += needs_proof;
     return needs_proof ? send_once(request) : error;
   }
