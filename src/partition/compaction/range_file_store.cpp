@@ -12,7 +12,6 @@ namespace {
 
 using format::RangeFile;
 using storage::RangeFileIndex;
-using storage::RangeFileName;
 using storage::RangeFileRead;
 
 constexpr std::size_t kMaxIndexCount = 8;
@@ -161,11 +160,12 @@ void RangeFileStore::export_blocks(const RangeFile& file, std::uint64_t position
       });
 }
 
-// Compaction is what frees the space of a full disk. reserved_disk_size is about twice the space
-// that such a disk has left, and a pass may use three quarters of that.
+// reserved_disk_size is about twice the space that a full disk has left. Compaction is what frees
+// such a disk, so it may use three quarters of that space. It never makes another disk full.
 std::function<Result<>(io::Disk&, std::uint64_t)> RangeFileStore::make_space_check() const {
-  return [directory = directory_, reserved_size = cache_.get_options().reserved_disk_size / 8](
-             io::Disk& disk, std::uint64_t size) -> Result<> {
+  const std::uint64_t reserved_size =
+      cache_.get_options().reserved_disk_size / (host_.is_disk_full() ? 8 : 2);
+  return [directory = directory_, reserved_size](io::Disk& disk, std::uint64_t size) -> Result<> {
     if (TRY(disk.get_space(directory)).available_bytes >= reserved_size + size) return {};
     return make_error(ErrorCode::kNoSpace, "fewer than {} bytes are available in {}",
                       reserved_size + size, directory);

@@ -13,10 +13,12 @@ using Texts = std::vector<std::string>;
 class CompactionTest : public PartitionTest {
  protected:
   static constexpr std::int64_t kDeleteRetentionMs = 60'000;
+  static constexpr std::uint64_t kReservedSize = 8 << 20;
 
   CompactionTest() {
     primary.options.compaction_memory_size = 1024;
     primary.options.range_file_size = 2048;
+    primary.options.reserved_disk_size = kReservedSize;
     primary.restart_replica();
     primary.start_view();
     primary.set_format(format::kSupportedVersions.max.value);

@@ -109,6 +109,17 @@ TEST_F(CompactionTest, IgnoresTheDirtyRatioOnAFullDisk) {
   EXPECT_THAT(read_log(), SizeIs(100));
 }
 
+TEST_F(CompactionTest, UsesTheReservedSpaceOnlyOnAFullDisk) {
+  append_updates(100, 10);
+  primary.file_system.set_capacity(primary.file_system.get_used_bytes() + kReservedSize / 2);
+  set_policy(make_policy());
+  run_for(15s);
+  EXPECT_THAT(read_log(), SizeIs(100));
+  primary.host.is_full = true;
+  run_for(5min);
+  EXPECT_THAT(read_log(), SizeIs(10));
+}
+
 TEST_F(CompactionTest, LetsNoUncommittedRecordReplaceAValue) {
   append_texts({"a=1", "b=1", "b=2"});
   primary.submit_batch(make_keyed_batch({"a=dropped"}));
