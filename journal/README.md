@@ -133,6 +133,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [shard-count](design/shard-count.md): changing the shard count without a refill.
 - [fleet-roll](design/fleet-roll.md): a roll as replicated state.
 - [new-addresses](design/new-addresses.md): nodes that return with another IP address.
+- [bug-4950](bugs/bug-4950-roll-back-loses-the-previous-build.md), [bug-5952](bugs/bug-5952-drain-hides-a-crash.md): a roll-back that skipped a node, and a drain that hid a crash.
 
 ## Security
 
