@@ -29,6 +29,16 @@ Only the last was built. The others were reasoned about.
 - **The ranges of a copy use up to four threads.** io_uring was not used: its writes outlive a killed process, and 1.5.0 reads the records before it waits for them.
   The simulated disk runs one job at a time, so `RecordWriter.PowerLossThatDestroysBothCopiesOfARoundLosesNothing` tears the second copy itself.
 
+## A false failure in the simulator
+
+Seed 44 reported a StartView before its `log_view` was durable. The simulated disk lost the write to `records-0` and reported success.
+The write to `records-1` succeeded, and the node acted after both completions. That leaves ABAA on disk, and boot opens the single successor B.
+
+The observer was wrong. It counted a slot when a write matched the content of the other file of the pair, so it missed a round whose first
+write was lost, but counted one whose second write was lost. On a damaged disk it now also counts two equal writes to the files of a pair,
+as it counts a lost WAL write. On an intact disk its rule is the same, and no check changed. A writer that completes a round after its
+first job fails all of seeds 1 to 20.
+
 ## Gain
 
 The case `roll` with `--duration 2`, on the machine of [one-flush.md](one-flush.md). Both variants had one flush for the WAL, and the first

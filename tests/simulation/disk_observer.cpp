@@ -49,19 +49,30 @@ void DiskObserver::observe_wal_sectors(const environment::DiskOperation& operati
   partial_writes_.erase(write);
 }
 
-// A slot counts once it is written to the second copy of a pair.
+// A slot counts once it is written to the second copy of a pair. As in the WAL, a write that a
+// faulty disk loses or misdirects counts too, because the node receives its completion.
 void DiskObserver::observe_record_slots(const environment::DiskOperation& operation,
                                         const environment::FileSystem& files) {
   std::string partner_path(operation.path);
   partner_path.back() ^= 1;
-  if (!files.has_path(partner_path)) return;
-  const Buffer partner = files.read_file(partner_path);
+  // The write of a pair arrives in two parts, one for each copy.
+  const storage::WalPosition write_position{operation.position};
+  const auto first_part = partial_writes_.extract({partner_path, write_position});
+  const bool is_second_part =
+      first_part && std::ranges::equal(Bytes(first_part.mapped().payload), operation.bytes);
+  if (!is_second_part) {
+    PartialWrite write;
+    write.payload.append(operation.bytes);
+    partial_writes_[{std::string(operation.path), write_position}] = std::move(write);
+  }
+  const Buffer partner = files.has_path(partner_path) ? files.read_file(partner_path) : Buffer{};
   const Buffer bytes = Buffer::copy_from(operation.bytes);
   for (std::size_t start = 0; start < bytes.size(); start += storage::kSlotSize) {
     const Buffer frame = bytes.slice(start, storage::kSlotSize);
     const std::uint64_t position = operation.position + start;
-    if (position + frame.size() > partner.size() || partner.slice(position, frame.size()) != frame)
-      continue;
+    const bool is_in_partner =
+        position + frame.size() <= partner.size() && partner.slice(position, frame.size()) == frame;
+    if (!is_in_partner && (is_intact_ || !is_second_part)) continue;
     const auto slot =
         format::parse_frame(frame, {}).and_then(format::decode_frame<storage::RecordSlot>);
     const auto* record = slot ? std::get_if<storage::ReplicaRecord>(&slot->content) : nullptr;
