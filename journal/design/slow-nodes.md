@@ -80,11 +80,28 @@ A node that stops without a permit still waits.
 The exemption of a loaded control primary needed 10 changes in 2 s, and a primary that is loaded enough makes fewer. One more timer in its
 loop made 2 of 7 seeds of its test fail. It now needs 5, and 9 of 9 pass.
 
+## Loss on idle connections
+
+A lossy rack missed the simulated test's limits on some seeds. A trace of three of them showed a circular condition. A node padded its
+reports only once a majority reported a delay, but a peer whose connection carries only heartbeats rarely measures one without
+padding. On seed 43 two peers reported the delay within 1 s, and the third almost 2 s later. A node now pads as soon as one peer reports a
+delay, unless it carries over 10 MiB/s and may be saturated. The verdict still needs the majority.
+
+| Simulated case, 10% loss | Padding after a majority's reports | After one peer's |
+|---|---|---|
+| `RackHandsOver/lossy_link` fails | 7 of 120 seeds | 0 of 300 |
+| Detection in an idle cluster of six, 30 seeds, in whole seconds | 3 to over 30, median 22 | 3 to 4 |
+
+`OnlyMinorityOfClusterHandsOver` failed on 6 of 10 seeds through its own assumption. Node 4 detects its failure one interval after node 5,
+and displaced it only if the control primary's list arrived later than that. Both results obey the limit, so the test accepts both.
+`HighestIdReturnsIfTooManyBecomeSlowAtOnce` starts two detection delays together, and checks the rule for a tie.
+
 ## Remaining
 
 - TCP's retransmission counters (`8433a26`, removed by the next commit) gained nothing on one machine. They have not run on separate ones.
 - An hour at saturation, and the idle cost of the reports, are not measured.
 - Moving librdkafka clients stalls them for about 1 s, which can exceed the stalls of a mildly slow node.
-- A lossy rack misses the simulated test's limits on 1 of 7 seeds.
+- One delayed link makes both of its nodes send 8 Mbit/s of padding for as long as it lasts.
+- Padding after one peer's report has run only in the simulator.
 - A slow node that carries over 10 MiB/s and 1.5 times its peers' traffic counts as saturated, and stays.
 - Only shard 0's timer and connections are timed. Disk latency is a mean over all shards.

@@ -169,6 +169,14 @@ TEST_P(EachGrayFailure, SlowMajorityChangesNoView) {
   }
 }
 
+// Node 1 needs the reports of all three peers, and its connections carry only heartbeats.
+TEST(SlowNode, LossIsDetectedOnIdleConnections) {
+  SlowNodeCluster cluster(6);
+  cluster.inject_failure(environment::kLossyLink, {1});
+  cluster.world.run_for(6s);
+  EXPECT_EQ(cluster.list_slow_nodes(), Nodes{1});
+}
+
 TEST(SlowNode, DistantNodeIsNotSlow) {
   SlowNodeCluster cluster(3, {2});
   cluster.expect_no_view_change(10s);
@@ -221,13 +229,37 @@ TEST(SlowNode, OnlyMinorityOfClusterHandsOver) {
   SlowNodeCluster cluster(5, {}, {4, 5});
   cluster.inject_failure(kSlowDisk, {3, 4, 5});
   cluster.run_load(8s);
-  EXPECT_EQ(cluster.list_slow_nodes(), (Nodes{3, 4}));
-  EXPECT_EQ(cluster.count_primaries(5), 1);
+  // The order in which nodes 4 and 5 detect their failures depends on the schedule.
+  const bool is_node_4_slow = cluster.list_slow_nodes().contains(4);
+  EXPECT_EQ(cluster.list_slow_nodes(), (Nodes{3, is_node_4_slow ? 4 : 5}));
+  EXPECT_EQ(cluster.count_primaries(is_node_4_slow ? 5 : 4), 1);
   cluster.expect_no_view_change({}, 15s);
 
   cluster.end_failure(3);
   cluster.run_load(15s);
   EXPECT_EQ(cluster.list_slow_nodes(), (Nodes{4, 5}));
+}
+
+TEST(SlowNode, HighestIdReturnsIfTooManyBecomeSlowAtOnce) {
+  SlowNodeCluster cluster(6, {}, {4, 5, 6});
+  cluster.inject_failure(kSlowDisk, {3, 6});
+  cluster.run_load(4s);
+  cluster.inject_failure(kSlowDisk, {4, 5});
+  cluster.expect_no_view_change(4s);
+  ASSERT_EQ(cluster.list_slow_nodes(), (Nodes{3, 6}));
+
+  // The return of node 6 starts the detection delays of nodes 4 and 5 together.
+  const auto count_node_5_view_changes = [&] {
+    return cluster.get_statistics(5).shards.front().replicas.counters.view_change_count;
+  };
+  const std::uint64_t initial_count = count_node_5_view_changes();
+  cluster.end_failure(6);
+  cluster.run_load(16s);
+  EXPECT_EQ(cluster.list_slow_nodes(), (Nodes{3, 4}));
+  EXPECT_EQ(cluster.count_primaries(5), 1);
+  // Node 5 has handed over its partition and taken it back.
+  EXPECT_EQ(count_node_5_view_changes(), initial_count + 2);
+  cluster.expect_no_view_change({}, 15s);
 }
 
 TEST(SlowNode, SingleStallIsNotSlow) {

@@ -1,5 +1,7 @@
 #include "node/health/health_monitor.h"
 
+#include <algorithm>
+
 #include "base/probe.h"
 
 namespace vrlog::node {
@@ -10,6 +12,19 @@ constexpr std::size_t kPaddingSize = 96 << 10;
 // A control primary that makes this many changes in kChangeWindow counts as loaded.
 constexpr std::uint64_t kMinLoadedChangeCount = 5;
 constexpr Duration kChangeWindow = 2s;
+// Above this traffic, a reported delay can be the node's own queue, which padding would lengthen.
+constexpr std::uint64_t kMaxLossTestBytesPerSecond = 10 << 20;
+
+// Most small reports cross a lossy link without delay. A peer on an idle connection measures the
+// loss only with padding, so padding cannot wait until a majority reports a delay.
+bool should_test_loss(const HealthReport& local_report, const PeerHealthMap& peers,
+                      MonotonicTime now) {
+  return local_report.bytes_per_second <= kMaxLossTestBytesPerSecond &&
+         std::ranges::any_of(peers, [now](const auto& peer) {
+           const HealthReport* report = peer.second.find_report(now);
+           return report != nullptr && report->is_receiver_delayed;
+         });
+}
 
 }  // namespace
 
@@ -112,9 +127,9 @@ void HealthMonitor::send_reports(const net::PeerSender& sender, const HealthRepo
                                  MonotonicTime now) {
   const std::set<NodeId> delayed_nodes =
       list_delayed_peers(peers_, options_.slow_node_threshold, now);
-  // Most small reports cross a lossy link without delay, so a suspicion is tested too.
-  const bool should_pad =
-      is_slow() ? state_.should_test_bandwidth() : suspected_resource_ == SlowResource::kNetwork;
+  const bool should_pad = is_slow() ? state_.should_test_bandwidth()
+                                    : suspected_resource_ == SlowResource::kNetwork ||
+                                          should_test_loss(local_report, peers_, now);
   for (auto& [node, peer] : peers_) {
     HealthReport report = local_report;
     report.is_receiver_delayed = delayed_nodes.contains(node);
