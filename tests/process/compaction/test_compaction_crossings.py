@@ -54,7 +54,6 @@ def test_retry_with_new_timestamps_of_a_removed_batch_gets_its_offset(source):
 
 
 @pytest.mark.bug(4964)
-@pytest.mark.known_bug(4964)
 def test_compaction_frees_a_disk_that_its_topic_has_filled(start_fault_cluster, connect_client):
     cluster = start_fault_cluster(
         1, 1, 1, {"cleanup.policy": "compact", "min.compaction.lag.ms": 3_600_000},
@@ -67,10 +66,9 @@ def test_compaction_frees_a_disk_that_its_topic_has_filled(start_fault_cluster, 
     assert error == KAFKA_STORAGE_ERROR
     cluster.run_admin("topic", "alter", TOPIC, "--config", "min.compaction.lag.ms=0")
     # Two records remain, and about min_free_space is available.
-    with check_symptom():
-        wait_until(lambda: "event=compaction_postponed" in cluster.read_log(1)
-                   or len(list_offsets(cluster)) == 2, "a pass")
-        assert len(list_offsets(cluster)) == 2
+    wait_until(lambda: "event=compaction_postponed" in cluster.read_log(1)
+               or len(list_offsets(cluster)) == 2, "a pass")
+    assert len(list_offsets(cluster)) == 2
 
 
 @pytest.mark.bug(5963)

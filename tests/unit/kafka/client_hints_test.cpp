@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "kafka/connection/client_hints.h"
 #include "test_broker.h"
 
@@ -80,6 +82,27 @@ TEST_F(ClientHint, GivesKafkajsNoAddressTwice) {
   avoid_second_node();
   EXPECT_THAT(list_brokers(client.call_broker(MetadataRequest{}, kKafkajsMetadataVersion)),
               ElementsAre("1=node-1"));
+}
+
+// Bug 2975.
+TEST_F(ClientHint, GivesTransactionalKafkajsProducerOneLeader) {
+  const auto count_leaders = [this] {
+    const MetadataResponse response =
+        client.call_broker(MetadataRequest{}, kKafkajsMetadataVersion);
+    std::set<std::int32_t> leader_ids;
+    for (const auto& partition : response.topics.at(0).partitions)
+      leader_ids.insert(partition.leader_id);
+    return leader_ids.size();
+  };
+  client.call_broker(FindCoordinatorRequest{"billing", 1});
+  client.call_broker(AddPartitionsToTxnRequest{});
+  client.call_broker(AddOffsetsToTxnRequest{});
+  client.call_broker(FindCoordinatorRequest{"group"});
+  client.call_broker(TxnOffsetCommitRequest{});
+  client.call_broker(EndTxnRequest{});
+  EXPECT_EQ(count_leaders(), 1);
+  client.get_end_offset(0);
+  EXPECT_GT(count_leaders(), 1);
 }
 
 TEST_F(ClientHint, RefusesNoBatchOfClientWithoutSoftwareName) {

@@ -89,8 +89,21 @@ TEST_F(Transactions, LateOffsetsDoNotJoinTheNextTransaction) {
   const TxnOffsetCommitRequest late_commit = producer.make_commit(2);
   ASSERT_EQ(successor.abort_transaction(), kNoError);
   ASSERT_EQ(successor.add_group(), kNoError);
+  producer.call_broker(ApiVersionsRequest{"librdkafka"});
   EXPECT_EQ(producer.send_once(late_commit), kCoordinatorLoadInProgress);
   ASSERT_EQ(successor.commit_transaction(), kNoError);
+  EXPECT_EQ(fetch_offset().offset, -1);
+}
+
+// Bug 2970.
+TEST_F(Transactions, LateRetryOfStoredOffsetsDoesNotJoinTheNextTransaction) {
+  ASSERT_EQ(producer.commit_offset(1), kNoError);
+  ASSERT_EQ(successor.abort_transaction(), kNoError);
+  ASSERT_EQ(successor.add_group(), kNoError);
+  // The client has sent no software name, like KafkaJS, which retries this error.
+  EXPECT_EQ(producer.send_once(producer.make_commit(1)), kUnknownTopicOrPartition);
+  ASSERT_EQ(successor.commit_transaction(), kNoError);
+  world.run_for(5ms);
   EXPECT_EQ(fetch_offset().offset, -1);
 }
 
