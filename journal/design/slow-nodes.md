@@ -89,8 +89,8 @@ delay, unless it carries over 10 MiB/s and may be saturated. The verdict still n
 
 | Simulated case, 10% loss | Padding after a majority's reports | After one peer's |
 |---|---|---|
-| `RackHandsOver/lossy_link` fails | 7 of 120 seeds | 0 of 300 |
-| Detection in an idle cluster of six, 30 seeds, in whole seconds | 3 to over 30, median 22 | 3 to 4 |
+| `RackHandsOver/lossy_link` fails | 7 of 120 seeds | 0 of 120 |
+| Detection within 6 s in an idle cluster of six | 5 of 30 seeds, median 22 s | 30 of 30 |
 
 `OnlyMinorityOfClusterHandsOver` failed on 6 of 10 seeds through its own assumption. Node 4 detects its failure one interval after node 5,
 and displaced it only if the control primary's list arrived later than that. Both results obey the limit, so the test accepts both.
