@@ -84,7 +84,7 @@ Result<> prepare_wal(io::EventLoop& loop, ShardImage& image) {
 Result<> reset_wal_end_file(io::Disk& disk, ShardImage& image, bool has_copies) {
   const WalRecord& wal = image.record.wal;
   std::shared_ptr<io::File> file =
-      TRY(disk.open_file(get_wal_end_path(image.path), kDirectWriteOptions));
+      TRY(disk.open_file(get_wal_end_path(image.path), {.is_writable = true, .should_create = true, .is_direct = true, .is_synchronous = ::getenv("X_SHARED") == nullptr}));
   TRY(reset_wal_end(*file, image.scan.head, {.salt = wal.salt, .has_copies = has_copies}));
   if (has_copies) TRY(erase_wal_copies(*file, {.size = wal.size, .salt = wal.salt}));
   TRY(disk.sync_directory(image.path));
@@ -101,6 +101,7 @@ Result<> prepare_wal_end_file(io::Disk& disk, ShardImage& image) {
   std::vector<Checksum>& flags = image.record.wal.reported_damage;
   std::erase(flags, kWalEndFileFlag);
   std::erase(flags, kWalCopiesFlag);
+  if (::getenv("X_NONE")) return {};
   Result<> result = reset_wal_end_file(disk, image, true);
   if (lacks_space(result)) {
     log_warning("event=wal_copies_unavailable reason={:?} effect={:?}", result.error().message,

@@ -260,12 +260,12 @@ void WalWriter::start_write(Queue& queue, std::size_t count) {
        .start_time = last_write_time_,
        .buffer = buffer});
   const Buffer bytes = buffer.share_prefix(size);
-  submit_parts(wal_.file, 0, wal_.geometry.size, bytes);
-  if (!has_copy) return;
+  if (!has_copy) return submit_parts(wal_.file, 0, wal_.geometry.size, bytes);
   ++statistics_.wal_copied_write_count;
   encode_wal_copy(bytes, wal_.geometry.salt, buffer.get_bytes().subspan(size, size));
   submit_parts(wal_.end_file, kWalCopyAreaPosition, wal_.geometry.get_copy_area_size(),
                buffer.share_prefix(2 * size).slice(size, size));
+  submit_parts(wal_.file, 0, wal_.geometry.size, bytes);
 }
 
 // A copy never replaces that of a write that is not durable yet.

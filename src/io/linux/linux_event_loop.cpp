@@ -103,7 +103,10 @@ class EpollEventLoop final : public LinuxEventLoop {
 
  private:
   void run_iteration() {
-    const bool should_sleep = prepare_to_sleep();
+    static const char* spin = ::getenv("X_SPIN");
+    bool is_spinning = spin && get_monotonic_time() < spin_end_;
+    if (is_spinning) timers_.schedule_wakeup();
+    const bool should_sleep = !is_spinning && prepare_to_sleep();
     poller_.collect_events(should_sleep);
     if (should_sleep) busy_start_time_ = get_monotonic_time();
     {
@@ -112,6 +115,7 @@ class EpollEventLoop final : public LinuxEventLoop {
       published_load_ = load_;
       running_tasks_.swap(posted_tasks_);
     }
+    const bool had_work = !running_tasks_.empty() || poller_.has_events();
     poller_.dispatch_events();
     load_.client_read_count += network_.read_streams();
     const std::int64_t waiting_client_count = network_.count_ready_clients();
@@ -127,7 +131,8 @@ class EpollEventLoop final : public LinuxEventLoop {
     network_.flush_streams(StreamKind::kClient);
     const MonotonicTime now = get_monotonic_time();
     const Duration duration = now - std::exchange(busy_start_time_, now);
-    load_.busy_time += duration;
+    if (spin && had_work) spin_end_ = now + std::chrono::microseconds(::atoi(spin));
+    if (had_work || !is_spinning) load_.busy_time += duration;
     load_.client_wait_time += waiting_client_count * duration;
   }
 
@@ -158,6 +163,8 @@ class EpollEventLoop final : public LinuxEventLoop {
     WorkerPool& pool = *write.pool;
     pool.enqueue_task([this, write = std::move(write)]() mutable {
       Result<> result = write.file->write_at(write.position, write.bytes);
+      static const char* x = ::getenv("X_DELAY");
+      if (x) ::usleep(::atoi(x));
       post_task([write = std::move(write), result = std::move(result)]() mutable {
         write.on_done(std::move(result));
       });
@@ -194,6 +201,7 @@ class EpollEventLoop final : public LinuxEventLoop {
   std::size_t random_count_ = 0;
   MonotonicTime busy_start_time_;
   LoopLoad load_;
+  MonotonicTime spin_end_;
 
   // Guards the next three members.
   std::mutex mutex_;

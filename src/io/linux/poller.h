@@ -43,6 +43,7 @@ class Poller {
   // Fetches the ready events, and waits for one first if should_block.
   void collect_events(bool should_block);
   void dispatch_events();
+  bool has_events() const { return !events_.empty(); }
 
   EventTarget* find_target(EventTarget::Token token) const {
     const Slot& slot = slots_[static_cast<std::uint32_t>(token)];
