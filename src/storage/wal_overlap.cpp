@@ -41,7 +41,7 @@ void WalOverlapPolicy::finish_window(Duration latency) {
   const Duration serial = prefers_overlap_ ? latency : last_latency_;
   const bool is_overlap_better = overlapped < kMaxOverlapLatencyRatio * serial;
   windows_per_trial_ = is_overlap_better == prefers_overlap_
-                           ? std::min(4 * windows_per_trial_, kMaxWindowsPerTrial)
+                           ? std::min(16 * windows_per_trial_, kMaxWindowsPerTrial)
                            : 1;
   prefers_overlap_ = is_overlap_better;
   winning_latency_ = is_overlap_better ? overlapped : serial;

@@ -325,6 +325,21 @@ void WalWriter::handle_part_written(WalPosition end) {
     completed_sequence_ = write.last_sequence;
     const Duration latency = loop_.get_monotonic_time() - write.start_time;
     statistics_.wal_write_latency.record_latency(latency);
+    static thread_local std::vector<std::int64_t> xw, xl;
+    static thread_local MonotonicTime xt = loop_.get_monotonic_time();
+    xw.push_back(write.wait / 1us);
+    xl.push_back(latency / 1us);
+    if (const auto now = loop_.get_monotonic_time(); now - xt > 1s && ::getenv("X_FILE")) {
+      std::ranges::sort(xw);
+      std::ranges::sort(xl);
+      if (FILE* file = xl.size() > 300 ? ::fopen(::getenv("X_FILE"), "a") : nullptr) {
+        ::fprintf(file, "%zu %ld %ld %ld\n", xl.size(), xw[xw.size() / 2], xl[xl.size() / 2], xl[xl.size() * 99 / 100]);
+        ::fclose(file);
+      }
+      xw.clear();
+      xl.clear();
+      xt = now;
+    }
     if (write.has_copy && write.has_entries) overlap_.record_write(write.wait, latency);
     if (spare_buffers_.size() > options_.max_wal_writes_in_flight) {
       spare_buffers_.erase(spare_buffers_.begin());
