@@ -14,7 +14,8 @@ for s in r['systems']: print(s,*t(s),*('%.3f'%w[k]['values'].get(s,[0])[0] for k
 F
 A=(); }
 v auto ""; v serial X_SERIAL=1; v all "X_SERIAL=1 X_ALL=1"; v off X_OVERLAP=0; v on X_OVERLAP=1; v shared "X_SHARED=1 X_OVERLAP=0"; v none X_NONE=1
-v threads X_OVERLAP=0 ,wal_write_method=threads; v nofront X_OVERLAP=0 ,frontend_count=0; v spin30 "X_OVERLAP=0 X_SPIN=30"; v spin500 "X_OVERLAP=0 X_SPIN=500"
+v spin500 "X_OVERLAP=0 X_SPIN=500"
 run
 T=,wal_write_method=threads; v p_off "X_DELAY=1000 X_OVERLAP=0" $T; v p_auto X_DELAY=1000 $T
 run --data-directory /dev/shm/x$$; rm -rf /dev/shm/x$$
+for e in X_FOUR=1 X_ONE=1; do echo $e; env $e PYTHONPATH=bench:tests timeout 60 /usr/bin/python3 -m suite --cases roll --repeats 1 --duration 2 --warmup 1 --nats-server none 2>&1 | grep -E '^    |FAILED' | tr -s ' \n' ' ' | cut -c1-480; echo; done

@@ -125,6 +125,10 @@ void RecordWriter::start_round() {
   if (table_->has_staged_slots() && (scrub_slot_count_ == 0 || !table_->has_stale_pair()))
     round_->batch = std::exchange(staged_, {});
   const auto jobs = std::make_shared<RoundJobs>();
+  if (::getenv("X_FOUR")) {
+    jobs->parts = {table_->take_batch()};
+    round_->batch->early_completion_count = round_->batch->completions.size();
+  } else
   jobs->parts = split_batch(table_->take_round(round_->batch.has_value()));
   jobs->files = table_->get_files();
   round_->sequence = round_->batch ? table_->get_sequence() : durable_sequence_;
