@@ -44,7 +44,8 @@ def test_failover_catch_up_and_refill(start_release, majority_binary, other_bina
             cluster.move_partition(partition, node_ids)
         cluster.wait_for_appends()
         cluster.run_dev("kill", node_ids[0])
-        cluster.wait_for_appends(1000)
+        # The entries of 1,000 records can fit in entry_cache_size, which needs no state transfer.
+        cluster.wait_for_appends(2000)
         cluster.start_nodes(node_ids[0])
     assert "event=state_transfer_completed" in cluster.read_log(3)
     cluster.wipe_node(3)
