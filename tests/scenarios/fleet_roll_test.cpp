@@ -233,7 +233,7 @@ void reconnect_node(RollingCluster& cluster, std::uint32_t node) {
   cluster.report_groups();
 }
 
-std::vector<Incident> list_incidents() {
+std::vector<Incident> list_pausing_incidents() {
   using Cluster = RollingCluster;
   return {
       {"Crash", "crashed and restarted",
@@ -288,6 +288,12 @@ std::vector<Incident> list_incidents() {
            return node.build_id == "new" ? kSlowSample : kNormalSample;
          };
        }},
+  };
+}
+
+std::vector<Incident> list_harmless_incidents() {
+  using Cluster = RollingCluster;
+  return {
       {"OrderlyRestart", "",
        [](Cluster& cluster, std::uint32_t canary) {
          announce_stop(cluster, canary);
@@ -349,7 +355,9 @@ TEST_P(FleetRollIncident, PausesOnlyForADefect) {
   EXPECT_THAT(cluster.upgrades, SizeIs(1));
 }
 
-INSTANTIATE_TEST_SUITE_P(Soak, FleetRollIncident, testing::ValuesIn(list_incidents()),
+INSTANTIATE_TEST_SUITE_P(Pausing, FleetRollIncident, testing::ValuesIn(list_pausing_incidents()),
+                         [](const auto& test) { return test.param.name; });
+INSTANTIATE_TEST_SUITE_P(Harmless, FleetRollIncident, testing::ValuesIn(list_harmless_incidents()),
                          [](const auto& test) { return test.param.name; });
 
 // A fifth of all samples are outliers in latency, and as many in errors, in bursts of each node.

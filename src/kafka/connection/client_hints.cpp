@@ -46,10 +46,9 @@ void ClientHints::record_call(const protocol::RequestFrame& frame) {
   min_correlation_id_ = std::min(min_correlation_id_, frame.correlation_id);
   if (frame.api_key == protocol::MetadataRequest::kApi.key) {
     use_ = std::max(use_, Use::kMetadata);
-  } else if (frame.api_key == protocol::InitProducerIdRequest::kApi.key) {
-    use_ = std::max(use_, Use::kProducerId);
-  } else if (!has_software_name() && std::ranges::count(kTransactionApiKeys, frame.api_key) > 0) {
-    // It may be a KafkaJS producer, which still needs_single_leader.
+  } else if (frame.api_key == protocol::InitProducerIdRequest::kApi.key ||
+             (!has_software_name() && std::ranges::count(kTransactionApiKeys, frame.api_key) > 0)) {
+    // A client without a software name may be a KafkaJS producer, which still needs_single_leader.
     use_ = std::max(use_, Use::kProducerId);
   } else if (std::ranges::count(kNegotiationApiKeys, frame.api_key) == 0) {
     use_ = Use::kOther;
