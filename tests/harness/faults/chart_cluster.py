@@ -91,7 +91,8 @@ class ChartCluster(PodCluster):
         [volume] = [volume for volume in pod["volumes"] if volume["name"] == name]
         if "hostPath" in volume:
             return self.host_directory / str(volume["hostPath"]["path"]).lstrip("/")
-        directory = self.directory / f"volume-{name}"
+        # Pods start concurrently, so each has its own copy.
+        directory = self.directory / f"volume-{node_id}-{name}"
         if directory.exists():
             return directory
         directory.mkdir()
