@@ -12,6 +12,8 @@ namespace {
 
 // While this file exists, the directory has never held a node that acted.
 constexpr std::string_view kFormatMarkerName = "formatting";
+// Release 1.5.0 can write this file after it has erased the directory of a refused join.
+constexpr std::string_view kLeftoverFileName = "peer-generations.frame";
 constexpr std::uint64_t kNodeTableId = 0;
 constexpr std::uint32_t kMaxShardCount = 1024;
 // The sequence of the node record counts writes in this many bits. Those above hold the disk's
@@ -151,8 +153,14 @@ Result<> replace_files_with_marker(io::Disk& disk, const std::string& path) {
   return {};
 }
 
+bool has_node_state(const std::vector<std::string>& names) {
+  return std::ranges::any_of(names, [](const std::string& name) {
+    return is_storage_name(name) && name != kLeftoverFileName;
+  });
+}
+
 Result<> check_no_storage_files(io::Disk& disk, const std::string& path) {
-  if (std::ranges::none_of(TRY(disk.list_directory(path)), is_storage_name)) return {};
+  if (!has_node_state(TRY(disk.list_directory(path)))) return {};
   return make_error(ErrorCode::kAlreadyExists, "data_directory={} holds the files of a node", path);
 }
 
@@ -176,8 +184,7 @@ Result<DataDirectory> open_directory(io::Disk& disk, const DirectoryOptions& opt
   directory.options = options;
   directory.node_table = make_node_table(options.path);
   const std::vector<std::string> names = TRY(lock_and_list(disk, directory));
-  directory.is_empty = std::ranges::count(names, kFormatMarkerName) > 0 ||
-                       std::ranges::none_of(names, is_storage_name);
+  directory.is_empty = std::ranges::count(names, kFormatMarkerName) > 0 || !has_node_state(names);
   if (directory.is_empty) return directory;
 
   TRY(read_node_table(disk, directory, errors));

@@ -61,6 +61,21 @@ def test_this_build_leaves_nothing_after_a_refused_join(start_cluster):
         assert "fingerprint" in expect_refused_start(cluster, VRLOG, 3)
 
 
+@pytest.mark.bug(5601)
+def test_file_that_a_refused_join_of_the_previous_release_leaves_is_erased(cluster):
+    path = cluster.get_data_directory(3) / "peer-generations.frame"
+    content = path.read_bytes()
+    cluster.wipe_node(3)
+    path.write_bytes(content)
+    other_path = path.with_name("metadata.frame")
+    other_path.write_bytes(content)
+    assert "all four copies" in expect_refused_start(cluster, VRLOG, 3)
+    other_path.unlink()
+    cluster.run_dev("start", 3)
+    cluster.wait_until_idle()
+    assert cluster.read_log(3).count("event=directory_formatted") == 2
+
+
 def test_dev_refuses_a_release_before_the_support_window(start_cluster, tmp_path):
     binary = tmp_path / "vrlog-1.4.0"
     binary.write_text("""#!/bin/sh\necho '{"version": "1.4.0", "max_format_version": 6}'\n""")
@@ -102,7 +117,8 @@ def test_rollback_restores_state_that_a_build_derived_differently(start_release,
                 and all(item["leader"] == item["replicas"][0] for item in partitions))
 
     binary = get_defective_build("divergent")
-    cluster = start_release(PREVIOUS_RELEASE, format_version=PREVIOUS_FORMAT - 1)
+    # From format 6, stored_bytes can be the size of the compressed files, not the state's count.
+    cluster = start_release(PREVIOUS_RELEASE, format_version=5)
     # The repair needs one member that has only run the build to which the others return.
     if 2 not in wrong_nodes:
         cluster.roll_nodes(VRLOG, 3)
