@@ -56,7 +56,8 @@ void resume_workload(TestNode& node) {
   }
 }
 
-class CrashTest : public testing::TestWithParam<std::tuple<PowerLossMode, int>> {
+// The parameters are the mode, the format version and the first seed.
+class CrashTest : public testing::TestWithParam<std::tuple<PowerLossMode, int, std::uint64_t>> {
  protected:
   static void configure_node(TestNode& node) {
     node.machine.get_options().power_loss_mode = std::get<PowerLossMode>(GetParam());
@@ -77,7 +78,7 @@ TEST_P(CrashTest, KeepsPromisesAfterPowerLossAtEveryMutation) {
     configure_node(node);
     node.machine.inject_fault_after(count, DiskFault::kPowerLoss);
     if (node.boot_node()) {
-      run_workload(node, 7, 440);
+      run_workload(node, std::get<std::uint64_t>(GetParam()), 440);
       node.close_store();
     }
     has_crashed = !node.process->is_alive();
@@ -92,8 +93,11 @@ TEST_P(CrashTest, KeepsPromisesAfterPowerLossAtEveryMutation) {
   }
 }
 
-TEST_P(CrashTest, KeepsPromisesAcrossRepeatedCrashesDuringBoot) {
-  for (std::uint64_t seed = 1; seed <= 150 && !HasFailure(); ++seed) {
+class RepeatedCrashTest : public CrashTest {};
+
+TEST_P(RepeatedCrashTest, KeepsPromisesAcrossRepeatedCrashesDuringBoot) {
+  const auto first_seed = std::get<std::uint64_t>(GetParam());
+  for (std::uint64_t seed = first_seed; seed < first_seed + 50 && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     TestNode node(seed);
     environment::Random& random = node.world.get_random();
@@ -119,11 +123,15 @@ TEST_P(CrashTest, KeepsPromisesAcrossRepeatedCrashesDuringBoot) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Modes, CrashTest,
-                         testing::Combine(testing::Values(PowerLossMode::kDropAll,
-                                                          PowerLossMode::kTearSectors,
-                                                          PowerLossMode::kTearBytes),
-                                          testing::Values(1, 5)));
+auto combine_parameters(const std::vector<std::uint64_t>& first_seeds) {
+  return testing::Combine(testing::Values(PowerLossMode::kDropAll, PowerLossMode::kTearSectors,
+                                          PowerLossMode::kTearBytes),
+                          testing::Values(1, 5), testing::ValuesIn(first_seeds));
+}
+
+INSTANTIATE_TEST_SUITE_P(Modes, CrashTest, combine_parameters({7}));
+// The shards of the tests share the 150 seeds.
+INSTANTIATE_TEST_SUITE_P(Modes, RepeatedCrashTest, combine_parameters({1, 51, 101}));
 
 class CorruptionTest : public testing::TestWithParam<std::tuple<bool, int>> {};
 

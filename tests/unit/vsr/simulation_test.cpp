@@ -69,18 +69,27 @@ testing::AssertionResult run_seed(std::uint64_t seed) {
   return result ? run_group(draw_group_options(seed, ColdStartQuorum::kMajority)) : result;
 }
 
-TEST(Simulation, StaysSafeAndRecoversUnderRandomFaults) {
-  const std::uint64_t first_seed = read_environment_integer("VRLOG_VSR_FIRST_SEED", 1);
-  const std::uint64_t count = read_environment_integer("VRLOG_VSR_SEED_COUNT", kDefaultSeedCount);
-  for (std::uint64_t seed = first_seed; seed < first_seed + count; ++seed) {
-    ASSERT_TRUE(run_seed(seed));
+constexpr std::uint64_t kSeedStride = 4;
+
+// The parameter selects every kSeedStride-th seed, so that shards of the tests share the seeds.
+class SeedSimulation : public testing::TestWithParam<std::uint64_t> {
+ protected:
+  static std::vector<std::uint64_t> list_seeds() {
+    const std::uint64_t first_seed = read_environment_integer("VRLOG_VSR_FIRST_SEED", 1);
+    const std::uint64_t count = read_environment_integer("VRLOG_VSR_SEED_COUNT", kDefaultSeedCount);
+    std::vector<std::uint64_t> seeds;
+    for (std::uint64_t index = GetParam(); index < count; index += kSeedStride)
+      seeds.push_back(first_seed + index);
+    return seeds;
   }
+};
+
+TEST_P(SeedSimulation, StaysSafeAndRecoversUnderRandomFaults) {
+  for (const std::uint64_t seed : list_seeds()) ASSERT_TRUE(run_seed(seed));
 }
 
-TEST(Simulation, StaysSafeAndRecoversWithPairings) {
-  const std::uint64_t first_seed = read_environment_integer("VRLOG_VSR_FIRST_SEED", 1);
-  const std::uint64_t count = read_environment_integer("VRLOG_VSR_SEED_COUNT", kDefaultSeedCount);
-  for (std::uint64_t seed = first_seed; seed < first_seed + count; ++seed) {
+TEST_P(SeedSimulation, StaysSafeAndRecoversWithPairings) {
+  for (const std::uint64_t seed : list_seeds()) {
     GroupOptions options = draw_group_options(seed, ColdStartQuorum::kStrict);
     options.member_count = 3;
     options.spare_count = seed % 4 == 0 ? 3 : 0;
@@ -89,6 +98,8 @@ TEST(Simulation, StaysSafeAndRecoversWithPairings) {
     ASSERT_TRUE(run_group(options));
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SeedSimulation, testing::Range<std::uint64_t>(0, kSeedStride));
 
 TEST(Simulation, ReplaysSeedsThatOnceFailed) {
   // A primary that heard no backup kept them from requesting a view change.
