@@ -2,9 +2,11 @@
 
 PYTHON ?= /usr/bin/python3
 JOBS ?= $(shell scripts/count_jobs.sh 1 1536)
-# A process-level test runs several nodes and a load generator.
-TEST_JOBS ?= $(shell scripts/count_jobs.sh 3 3072)
+# A process-level test runs several nodes and a load generator, which mostly wait.
+TEST_JOBS ?= $(shell scripts/count_jobs.sh 2 3072)
 FUZZ_SECONDS ?= 15
+# Few seeds catch the first two, and a scenario catches the third.
+MUTATION_SAMPLE ?= append_duplicate_batch boot_reads_page_cache await_sealed_participant
 # Fault tests create namespaces and loop devices, and none may be skipped.
 AS_ROOT = $(if $(filter 0,$(shell id -u)),,sudo --preserve-env)
 
@@ -19,6 +21,7 @@ build_targets = cmake --preset $(1) --log-level=WARNING && \
 .PHONY: bench build run test lint package releases docs clean
 .PHONY: build-sanitizers test-sanitizers test-mutations test-mutation-sample check-models
 .PHONY: test-deployment test-kafka build-tests build-packages test-packages
+.PHONY: test-unit test-process test-unit-sanitized test-fuzzers test-process-sanitized
 .NOTPARALLEL:
 
 build: build-packages
@@ -32,8 +35,12 @@ build-tests: test-packages build/tools/promtool
 	$(PYTHON) scripts/build_releases.py $(JOBS) 1.5.0 --patches tests/harness/releases/patches
 	PYTHONPATH=tests $(PYTHON) -m harness.current_librdkafka
 
-test: build-tests
+test: test-unit test-process
+
+test-unit: build-tests
 	ctest --test-dir build/release --parallel $(JOBS) --output-on-failure
+
+test-process: build-tests
 	$(AS_ROOT) $(PYTHON) -m pytest --numprocesses $(TEST_JOBS)
 
 # The Helm chart and the Grafana dashboard. Without an installed Helm, it needs micromamba.
@@ -50,9 +57,15 @@ build-sanitizers: test-packages
 	$(call build_targets,tsan,vrlog)
 
 # Unit tests, simulation and fuzzing under ASan and UBSan, and real clusters under ASan and TSan.
-test-sanitizers: build build-sanitizers
+test-sanitizers: test-unit-sanitized test-fuzzers test-process-sanitized
+
+test-unit-sanitized: build-sanitizers
 	ctest --test-dir build/asan --parallel $(JOBS) --output-on-failure
+
+test-fuzzers: build-sanitizers
 	scripts/run_fuzzers.sh $(JOBS) $(FUZZ_SECONDS)
+
+test-process-sanitized: build build-sanitizers
 	VRLOG_PRESET=asan $(AS_ROOT) $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) -m sanitizer
 	VRLOG_PRESET=tsan $(AS_ROOT) $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) -m sanitizer
 
@@ -60,7 +73,7 @@ test-mutations: test-packages
 	tests/mutation/run_mutations.sh $(JOBS)
 
 test-mutation-sample: test-packages
-	SAMPLE_SIZE=3 MAX_SEEDS=4000 tests/mutation/run_mutations.sh $(JOBS)
+	MAX_SEEDS=4000 tests/mutation/run_mutations.sh $(JOBS) $(MUTATION_SAMPLE:%=tests/mutation/%.patch)
 
 check-models: test-packages
 	$(PYTHON) spec/check_models.py

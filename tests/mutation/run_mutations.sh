@@ -2,8 +2,6 @@
 # Usage: run_mutations.sh JOBS [PATCH...]
 # Applies each deliberate bug to a copy of the sources, and requires a simulator seed that fails with
 # it and passes without it. MAX_SEEDS bounds the search.
-# SAMPLE_SIZE selects that many patches, different ones for each commit. A sample omits those whose
-# description ends in "(rare)", which need too many seeds.
 # A patch with a line "Scenario: TEST [TARGET]" must fail that test instead. TARGET is vsr_test,
 # storage_test, kafka_test or scenarios_test, and defaults to the first.
 set -euo pipefail
@@ -14,12 +12,6 @@ root=$(cd "$(dirname "$0")/../.." && pwd)
 copy=$root/build/mutation
 simulator=$copy/build/release/vrlog-simulator
 [ $# -gt 0 ] || set -- "$root"/tests/mutation/*.patch
-if [ -n "${SAMPLE_SIZE:-}" ]; then
-  mapfile -t patches < <(grep --files-without-match '(rare)$' "$@")
-  patches+=("${patches[@]}")
-  first_index=$(($(git -C "$root" rev-list --count HEAD) % (${#patches[@]} / 2)))
-  set -- "${patches[@]:first_index:SAMPLE_SIZE}"
-fi
 
 build_target() {
   ninja -C "$copy/build/release" -j "$jobs" "$1" >"$copy/build.log" ||
