@@ -62,13 +62,17 @@ class DiskQueue {
 // thread-safe.
 //
 // An iteration handles ready input, timers, completions and posted tasks, then runs deferred tasks
-// until none is left, and then sends the queued output of all streams.
+// until none is left, and then sends the queued output of all streams. If background jobs exist, it
+// runs a slice of them next, and then their deferred tasks and output.
 class EventLoop : public Clock {
  public:
   // Runs task in a later iteration. Tasks from one thread run in order.
   virtual void post_task(Task task) = 0;
   // Runs task at the end of this iteration, after earlier deferred tasks. This batches work.
   virtual void defer_task(Task task) = 0;
+  // Calls run_step until it returns false, for work that grows with the number of groups. All jobs
+  // take turns within one short slice of each iteration, so a step should take microseconds.
+  virtual void start_background_job(Function<bool()> run_step) = 0;
   virtual std::unique_ptr<Timer> create_timer(Task on_expiry) = 0;
 
   virtual std::unique_ptr<DiskQueue> create_disk_queue(DiskPriority priority) = 0;

@@ -40,6 +40,7 @@ struct Environment final : io::EventLoop, io::Network, vsr::RequestRouter {
   WallTime get_wall_time() const override { return {}; }
   void post_task(Task task) override { tasks.push_back(std::move(task)); }
   void defer_task(Task task) override { tasks.push_back(std::move(task)); }
+  void start_background_job(Function<bool()>) override { std::abort(); }
   std::unique_ptr<io::Timer> create_timer(Task) override { return std::make_unique<NullTimer>(); }
   std::unique_ptr<io::DiskQueue> create_disk_queue(io::DiskPriority) override { std::abort(); }
   void start_write(std::shared_ptr<io::File>, std::uint64_t, Buffer,

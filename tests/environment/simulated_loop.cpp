@@ -131,6 +131,12 @@ void SimulatedLoop::post_task(Task task) { enqueue_task(ready_tasks_, std::move(
 
 void SimulatedLoop::defer_task(Task task) { enqueue_task(deferred_tasks_, std::move(task)); }
 
+void SimulatedLoop::start_background_job(Function<bool()> run_step) {
+  if (!process_.is_alive()) return enqueue_task(ready_tasks_, [run_step = std::move(run_step)] {});
+  background_jobs_.add_job(std::move(run_step));
+  request_iteration();
+}
+
 void SimulatedLoop::defer_output(Task task) { enqueue_task(output_tasks_, std::move(task)); }
 
 std::unique_ptr<io::Timer> SimulatedLoop::create_timer(Task on_expiry) {
@@ -194,25 +200,36 @@ void SimulatedLoop::run_tasks(std::vector<Task>& queue) {
   running_tasks_.clear();
 }
 
+void SimulatedLoop::finish_tasks() {
+  while (!deferred_tasks_.empty()) run_tasks(deferred_tasks_);
+  run_tasks(output_tasks_);
+}
+
 void SimulatedLoop::run_iteration() {
   if (process_.is_paused() || !process_.is_alive()) return;
   CHECK(!is_running_, "a callback must not call run_for or run_until");
   is_running_ = true;
   scheduler_.set_running_host(machine_.get_host());
   run_tasks(ready_tasks_);
-  while (!deferred_tasks_.empty()) run_tasks(deferred_tasks_);
-  run_tasks(output_tasks_);
+  finish_tasks();
+  if (background_jobs_.has_jobs()) {
+    int step_count = 0;
+    background_jobs_.run_slice(
+        [&] { return process_.is_alive() && step_count++ < kBackgroundStepsPerSlice; });
+    finish_tasks();
+  }
   scheduler_.set_running_host({});
   is_running_ = false;
   busy_end_ = scheduler_.get_elapsed_time() +
               scheduler_.get_random().generate_delay(machine_.get_options().iteration_time);
-  if (!ready_tasks_.empty()) request_iteration();
+  if (!ready_tasks_.empty() || background_jobs_.has_jobs()) request_iteration();
 }
 
 void SimulatedLoop::discard_tasks() {
   ready_tasks_.clear();
   deferred_tasks_.clear();
   output_tasks_.clear();
+  background_jobs_ = {};
 }
 
 }  // namespace vrlog::environment

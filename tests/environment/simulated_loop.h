@@ -5,6 +5,7 @@
 
 #include "environment/loop_network.h"
 #include "environment/process_disk.h"
+#include "io/background_queue.h"
 #include "io/event_loop.h"
 
 namespace vrlog::environment {
@@ -13,12 +14,16 @@ namespace vrlog::environment {
 // the events of that interval are batched into the next iteration.
 class SimulatedLoop final : public io::EventLoop {
  public:
+  // A step takes no simulated time, so a slice ends after this many.
+  static constexpr int kBackgroundStepsPerSlice = 16;
+
   SimulatedLoop(Process& process, ProcessDisk& disk);
 
   MonotonicTime get_monotonic_time() const override { return machine_.get_monotonic_time(); }
   WallTime get_wall_time() const override { return machine_.get_wall_time(); }
   void post_task(Task task) override;
   void defer_task(Task task) override;
+  void start_background_job(Function<bool()> run_step) override;
   std::unique_ptr<io::Timer> create_timer(Task on_expiry) override;
   std::unique_ptr<io::DiskQueue> create_disk_queue(io::DiskPriority priority) override;
   void start_write(std::shared_ptr<io::File> file, std::uint64_t position, Buffer bytes,
@@ -43,6 +48,7 @@ class SimulatedLoop final : public io::EventLoop {
  private:
   void enqueue_task(std::vector<Task>& queue, Task task);
   void run_tasks(std::vector<Task>& queue);
+  void finish_tasks();
   void run_iteration();
 
   Process& process_;
@@ -54,6 +60,7 @@ class SimulatedLoop final : public io::EventLoop {
   std::vector<Task> deferred_tasks_;
   std::vector<Task> output_tasks_;
   std::vector<Task> running_tasks_;
+  io::BackgroundQueue background_jobs_;
   Duration busy_end_{};
   bool is_running_ = false;
   bool is_iteration_scheduled_ = false;

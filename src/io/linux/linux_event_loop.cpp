@@ -9,6 +9,7 @@
 
 #include "base/log.h"
 #include "base/node_problem.h"
+#include "io/background_queue.h"
 #include "io/linux/disk_pools.h"
 #include "io/linux/file_writer.h"
 #include "io/linux/linux_network.h"
@@ -17,6 +18,9 @@
 
 namespace vrlog::io {
 namespace {
+
+// An append passes through up to six iterations, and can wait for a slice in each.
+constexpr Duration kMinBackgroundSlice = 200us;
 
 class EpollEventLoop final : public LinuxEventLoop {
  public:
@@ -45,6 +49,10 @@ class EpollEventLoop final : public LinuxEventLoop {
   }
 
   void defer_task(Task task) override { deferred_tasks_.push_back(std::move(task)); }
+
+  void start_background_job(Function<bool()> run_step) override {
+    background_jobs_.add_job(std::move(run_step));
+  }
 
   std::unique_ptr<Timer> create_timer(Task on_expiry) override {
     return timers_.create_timer(std::move(on_expiry));
@@ -117,6 +125,16 @@ class EpollEventLoop final : public LinuxEventLoop {
     const std::int64_t waiting_client_count = network_.count_ready_clients();
     run_tasks();
     timers_.run_expired_timers();
+    finish_tasks();
+    if (background_jobs_.has_jobs()) run_background_slice();
+    const MonotonicTime now = get_monotonic_time();
+    const Duration duration = now - std::exchange(busy_start_time_, now);
+    load_.busy_time += duration;
+    load_.iteration_durations.record_latency(duration);
+    load_.client_wait_time += waiting_client_count * duration;
+  }
+
+  void finish_tasks() {
     while (!deferred_tasks_.empty()) {
       running_tasks_.swap(deferred_tasks_);
       run_tasks();
@@ -125,16 +143,23 @@ class EpollEventLoop final : public LinuxEventLoop {
     network_.flush_streams(StreamKind::kPeer);
     submit_writes();
     network_.flush_streams(StreamKind::kClient);
+  }
+
+  // The jobs get a third of a saturated loop, whose iterations are long.
+  void run_background_slice() {
     const MonotonicTime now = get_monotonic_time();
-    const Duration duration = now - std::exchange(busy_start_time_, now);
-    load_.busy_time += duration;
-    load_.iteration_durations.record_latency(duration);
-    load_.client_wait_time += waiting_client_count * duration;
+    const MonotonicTime deadline =
+        now + std::max(kMinBackgroundSlice, (now - busy_start_time_) / 2);
+    background_jobs_.run_slice([&] { return get_monotonic_time() < deadline; });
+    finish_tasks();
   }
 
   // Returns false if there is work to do.
   bool prepare_to_sleep() {
-    if (!deferred_tasks_.empty() || !new_writes_.empty() || network_.has_work()) return false;
+    if (!deferred_tasks_.empty() || !new_writes_.empty() || network_.has_work() ||
+        background_jobs_.has_jobs()) {
+      return false;
+    }
     timers_.schedule_wakeup();
     const std::lock_guard lock(mutex_);
     is_sleeping_ = posted_tasks_.empty();
@@ -189,6 +214,7 @@ class EpollEventLoop final : public LinuxEventLoop {
   bool should_stop_ = false;
   std::vector<Task> deferred_tasks_;
   std::vector<Task> running_tasks_;
+  BackgroundQueue background_jobs_;
   std::vector<FileWrite> new_writes_;
   std::unique_ptr<FileWriter> kernel_writer_;
   std::array<std::uint64_t, 32> random_values_{};

@@ -23,6 +23,9 @@ class VolumeLoop final : public EventLoop {
   WallTime get_wall_time() const override { return loop_.get_wall_time(); }
   void post_task(Task task) override { loop_.post_task(std::move(task)); }
   void defer_task(Task task) override { loop_.defer_task(std::move(task)); }
+  void start_background_job(Function<bool()> run_step) override {
+    loop_.start_background_job(std::move(run_step));
+  }
   std::unique_ptr<Timer> create_timer(Task on_expiry) override {
     return loop_.create_timer(std::move(on_expiry));
   }

@@ -2,6 +2,7 @@
 #include <numeric>
 #include <thread>
 
+#include "io/background_job.h"
 #include "loop_fixture.h"
 
 namespace vrlog::io {
@@ -47,6 +48,50 @@ TEST_F(EventLoopTest, RunsNestedDeferredTasksBeforeNextIteration) {
   });
   loop->run_until_stopped();
   EXPECT_THAT(events, ElementsAre(1, 2, 3));
+}
+
+TEST_F(EventLoopTest, RunsStepsOfBackgroundJobsInTurnAfterOtherTasks) {
+  loop->post_task([&] {
+    for (const int job : {1, 2}) {
+      loop->start_background_job([&, job, step_count = 0]() mutable {
+        events.push_back(job);
+        if (events.size() == 5) loop->request_stop();
+        return ++step_count < 2;
+      });
+    }
+    loop->defer_task([&] { events.push_back(0); });
+  });
+  loop->run_until_stopped();
+  EXPECT_THAT(events, ElementsAre(0, 1, 2, 1, 2));
+}
+
+TEST_F(EventLoopTest, RunsTimersAndDeferredTasksBesideEndlessBackgroundJob) {
+  const auto timer = loop->create_timer([&] { loop->request_stop(); });
+  BackgroundJob job(*loop, [&] {
+    if (events.empty()) loop->defer_task([&] { timer->start_timer(1ms); });
+    events = {1};
+    return true;
+  });
+  job.start_job();
+  loop->run_until_stopped();
+  EXPECT_THAT(events, ElementsAre(1));
+}
+
+TEST_F(EventLoopTest, RestartsBackgroundJobInsideStepAndCancelsDestroyedOne) {
+  std::optional<BackgroundJob> job;
+  job.emplace(*loop, [&] {
+    events.push_back(1);
+    job->start_job();
+    if (events.size() == 2) {
+      job.reset();
+      loop->request_stop();
+    }
+    return false;
+  });
+  job->start_job();
+  job->start_job();
+  loop->run_until_stopped();
+  EXPECT_THAT(events, ElementsAre(1, 1));
 }
 
 TEST_F(EventLoopTest, LosesNoWakeupBetweenTwoLoops) {
