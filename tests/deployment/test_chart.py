@@ -1,11 +1,14 @@
 """The Helm chart, rendered by Helm and run in namespaces. `make test-deployment` runs it."""
 
+import contextlib
 import signal
+import subprocess
 
 import pytest
 
 from harness.commands import run_command, wait_until
 from harness.faults.chart_cluster import CHART, HELM, RELEASE, install_chart, render_chart
+from harness.symptoms import check_symptom
 
 TLS = "tls.secretName=certificates"
 SMALL_NODES = ("settings.profile=small", "settings.client_address_ttl=2s")
@@ -91,5 +94,23 @@ def test_no_second_member_stops_while_one_is_down(tmp_path):
         hook = cluster.start_pre_stop_hook(3)
         wait_until(lambda: cluster.call_node(3, "upgrade.status").get("waiting_nodes"), "the drain")
         assert hook.poll() is None
+        cluster.start_node(1)
+        assert hook.wait(60) == 0
+
+
+@pytest.mark.known_bug(4910)
+@pytest.mark.bug(4910)
+def test_hook_waits_while_no_name_resolves(tmp_path):
+    """The kubelet stops the container after any exit of the hook."""
+    with install_chart(tmp_path, "insecure=true", *SMALL_NODES) as cluster:
+        initialize_cluster(cluster)
+        cluster.stop_pod(1, signal.SIGKILL)
+        wait_until(lambda: not cluster.passes_container_probe(3, "readinessProbe"), "unreadiness")
+        cluster.hosts_path.write_text("127.0.0.1 localhost\n")
+        hook = cluster.start_pre_stop_hook(3)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            hook.wait(10)
+        with check_symptom():
+            assert hook.poll() is None
         cluster.start_node(1)
         assert hook.wait(60) == 0
