@@ -18,7 +18,7 @@ void ConditionWaiter::wait_until(Condition condition, Duration timeout,
 }
 
 void ConditionWaiter::poll_shards(std::list<Wait>::iterator wait) {
-  shards_.query_all(wait->condition, [this, wait](std::vector<std::string> reasons) {
+  auto handle_reasons = [this, wait](std::vector<std::string> reasons) {
     std::erase(reasons, "");
     if (!reasons.empty() && shards_.loop.get_monotonic_time() < wait->deadline) {
       wait->timer->start_timer(kPollInterval);
@@ -27,7 +27,8 @@ void ConditionWaiter::poll_shards(std::list<Wait>::iterator wait) {
     Function<void(Result<>)> on_done = std::move(wait->on_done);
     waits_.erase(wait);
     on_done(reasons.empty() ? Result<>() : make_error(ErrorCode::kTimeout, "{}", reasons.front()));
-  });
+  };
+  shards_.collect_from_all<std::string>(wait->condition, handle_reasons);
 }
 
 }  // namespace vrlog::node

@@ -10,8 +10,8 @@ namespace vrlog::node {
 // Polls the shards of a node until a condition holds on all of them.
 class ConditionWaiter {
  public:
-  // Returns what the shard still waits for, or an empty string.
-  using Condition = std::function<std::string(Shard&)>;
+  // Reports what the shard still waits for, or an empty string.
+  using Condition = std::function<void(Shard&, Function<void(std::string)>)>;
 
   explicit ConditionWaiter(const ShardSet& shards) : shards_(shards) {}
 

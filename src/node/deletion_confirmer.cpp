@@ -25,12 +25,14 @@ bool awaits_confirmation(const control::ClusterMetadata& metadata, const control
 void drain_demoted_replicas(const control::ClusterMetadata& metadata, Shard& shard, Task on_done) {
   const Completion completion(std::move(on_done));
   if (const ShardReplicas* replicas = shard.get_replicas()) {
-    replicas->for_each_replica([&](replica::HostedReplica& replica) {
-      if (!replica.has_pending_proposals()) return;
-      const control::Topic* topic = metadata.find_topic(replica.get_group().topic);
-      if (topic != nullptr && topic->config.has_mirror_change && topic->config.is_mirror_target)
-        replica.drain_proposals(completion.add_part());
-    });
+    for (const auto& [id, topic] : metadata.topics) {
+      if (!topic->config.has_mirror_change || !topic->config.is_mirror_target) continue;
+      for (std::uint32_t index = 0; index < topic->partitions.size(); ++index) {
+        replica::HostedReplica* replica = replicas->find_replica({id, index});
+        if (replica != nullptr && replica->has_pending_proposals())
+          replica->drain_proposals(completion.add_part());
+      }
+    }
   }
   completion.seal_parts();
 }

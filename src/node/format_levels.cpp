@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "control/metadata_changes.h"
 #include "control/policy/formats.h"
+#include "node/replica_scan.h"
 
 namespace vrlog::node {
 namespace {
@@ -43,26 +44,10 @@ bool has_unconverted_closed_replica(replica::ReplicaSet& set,
       });
 }
 
-ShardReport make_shard_report(Shard& shard, const control::ClusterMetadata& metadata,
-                              bool should_check_conversion) {
-  const ShardReplicas* replicas = shard.get_replicas();
-  if (replicas == nullptr) return {};
-  FormatVersion lowest_version = control::get_active_versions(metadata).min;
-  const auto has_older_writes = [&](replica::ReplicaSet& set) {
-    return set.get_context().store.has_writes_below(lowest_version);
-  };
-  should_check_conversion |= replicas->search_sets(has_older_writes);
-  ShardReport report{replicas->get_wal_position(), replicas->are_all_disks_full(),
-                     should_check_conversion};
-  replicas->for_each_set([&](replica::ReplicaSet& set) {
-    const storage::ShardStore& store = set.get_context().store;
-    report.newest_version = std::max(report.newest_version, store.get_newest_version());
-    report.volume_positions[store.get_directory_id()] = store.get_wal_position();
-  });
-  if (!should_check_conversion) return report;
-  report.is_converted = !replicas->search_sets(
-      [&](replica::ReplicaSet& set) { return has_unconverted_closed_replica(set, metadata); });
-  replicas->for_each_replica([&](replica::HostedReplica& replica) {
+// What a scan of a shard's replicas has found so far.
+struct Conversion {
+  void add_replica(const replica::HostedReplica& replica,
+                   const control::ClusterMetadata& metadata) {
     const control::Topic* topic = metadata.find_topic(replica.get_group().topic);
     const format::DurableState& state = replica.get_protocol().get_durable_state();
     // A sealed group may never commit again, so finalize leaves it at its version.
@@ -73,17 +58,53 @@ ShardReport make_shard_report(Shard& shard, const control::ClusterMetadata& meta
     if (topic == nullptr || state.format_version != topic->format_version ||
         state.checkpoint.entry.op < replica.get_format_change_op() ||
         has_unapplied_format_change(replica.get_protocol()) || replica.get_protocol().get_fork()) {
-      report.is_converted = false;
+      is_complete = false;
     }
     const control::NodeInfo* node = metadata.find_node(state.identity.node);
     const control::Assignment* assignment = metadata.find_assignment(state.group);
     if (node != nullptr && node->state == control::NodeState::kDecommissioning &&
         assignment != nullptr && !assignment->includes_node(node->id)) {
-      report.is_converted = false;
+      is_complete = false;
     }
+  }
+
+  bool is_complete = false;
+  FormatVersion lowest_version;
+};
+
+ShardReport make_shard_report(Shard& shard, const Conversion& conversion) {
+  const ShardReplicas* replicas = shard.get_replicas();
+  if (replicas == nullptr) return {};
+  ShardReport report{replicas->get_wal_position(), replicas->are_all_disks_full(),
+                     conversion.is_complete};
+  replicas->for_each_set([&](replica::ReplicaSet& set) {
+    const storage::ShardStore& store = set.get_context().store;
+    report.newest_version = std::max(report.newest_version, store.get_newest_version());
+    report.has_older_writes |= store.has_writes_below(conversion.lowest_version);
+    report.volume_positions[store.get_directory_id()] = store.get_wal_position();
   });
-  report.has_older_writes = replicas->search_sets(has_older_writes);
   return report;
+}
+
+void collect_shard_report(Shard& shard,
+                          const std::shared_ptr<const control::ClusterMetadata>& metadata,
+                          bool should_check_conversion, Function<void(ShardReport)> on_done) {
+  if (shard.get_replicas() == nullptr) return on_done({});
+  const auto conversion = std::make_shared<Conversion>();
+  conversion->lowest_version = control::get_active_versions(*metadata).min;
+  ShardReport report = make_shard_report(shard, *conversion);
+  if (!should_check_conversion && !report.has_older_writes) return on_done(std::move(report));
+  conversion->is_complete = !shard.get_replicas()->search_sets(
+      [&](replica::ReplicaSet& set) { return has_unconverted_closed_replica(set, *metadata); });
+  scan_replicas(
+      shard,
+      [conversion, metadata](const replica::HostedReplica& replica, const auto& /*set*/) {
+        conversion->add_replica(replica, *metadata);
+      },
+      [&shard, conversion, on_done = std::move(on_done)](bool is_complete) mutable {
+        conversion->is_complete &= is_complete;
+        on_done(make_shard_report(shard, *conversion));
+      });
 }
 
 // Returns whether replicas that are converted for previous are also converted for metadata.
@@ -151,9 +172,9 @@ void FormatLevels::poll_shards(std::shared_ptr<const control::ClusterMetadata> m
   // The check visits every replica, and only these cases and older writes use its result.
   const bool should_check_conversion = report_.converted_version != metadata->version ||
                                        metadata->formats.floor < report_.format_floor;
-  shards_.query_all(
-      [metadata, should_check_conversion](Shard& shard) {
-        return make_shard_report(shard, *metadata, should_check_conversion);
+  shards_.collect_from_all<ShardReport>(
+      [metadata, should_check_conversion](Shard& shard, Function<void(ShardReport)> on_report) {
+        collect_shard_report(shard, metadata, should_check_conversion, std::move(on_report));
       },
       lifetime_.guard_callback(handle_reports));
 }

@@ -57,15 +57,19 @@ format::VersionRange get_registered_versions(const NodeOptions& options) {
   return versions;
 }
 
-void start_final_checkpoints(Shard& shard) {
+void start_final_checkpoints(Shard& shard, Task on_done) {
   // The clients of a group that no other member has taken over wait until the successor has booted.
-  bool is_urgent = false;
-  shard.get_replicas()->for_each_replica(
-      [&](const replica::HostedReplica& replica) { is_urgent |= replica.is_leading(); });
-  shard.get_replicas()->for_each_replica([is_urgent](replica::HostedReplica& replica) {
-    replica.stop_admitting();
-    replica.get_checkpointer().start_final_checkpoint(is_urgent);
-  });
+  auto start_checkpoints =
+      [&shard, on_done = std::move(on_done)](std::optional<GroupId> led_group) mutable {
+        scan_replicas(
+            shard,
+            [led_group](replica::HostedReplica& replica, const replica::ReplicaSet& /*set*/) {
+              replica.stop_admitting();
+              replica.get_checkpointer().start_final_checkpoint(led_group.has_value());
+            },
+            [on_done = std::move(on_done)](bool /*is_complete*/) mutable { on_done(); });
+      };
+  search_replicas(shard, &replica::HostedReplica::is_leading, std::move(start_checkpoints));
 }
 
 class RunningNode final : public Node, NodeServices, control::AgentHost {
@@ -276,7 +280,6 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
 
   void release_storage(Task on_released) override {
     distributor_->stop_moving([] {});
-    shards_.post_to_all(&start_final_checkpoints);
     auto release = [this, on_released = std::move(on_released)](const Result<>& /*saved*/) mutable {
       agent_->stop_reporting();
       is_releasing_ = true;
@@ -289,7 +292,9 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
                                volumes_.release_store(std::move(on_released));
                              });
     };
-    waiter_.wait_until(check_checkpointed, kFinalCheckpointTimeout, std::move(release));
+    shards_.run_on_all(&start_final_checkpoints, [this, release = std::move(release)]() mutable {
+      waiter_.wait_until(check_checkpointed, kFinalCheckpointTimeout, std::move(release));
+    });
   }
 
   void export_connections(Function<void(ExportedConnection)> on_connection, Task on_done) override {
@@ -318,7 +323,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   void set_importing(bool is_importing) override { agent_->set_has_predecessor(is_importing); }
 
   void wait_until_caught_up(Duration timeout, Function<void(Result<>)> on_done) override {
-    waiter_.wait_until(check_caught_up, timeout, std::move(on_done));
+    const auto condition = [](Shard& shard, auto on_reason) { on_reason(check_caught_up(shard)); };
+    waiter_.wait_until(condition, timeout, std::move(on_done));
   }
 
  private:

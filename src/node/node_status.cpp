@@ -58,11 +58,9 @@ nlohmann::json describe_disks(const std::vector<replica::VolumeStatus>& volumes)
 }
 
 void collect_shard_status(Shard& shard, Function<void(ShardStatus)> on_done) {
-  // At about 10 us each.
-  constexpr std::size_t kBatchSize = 64;
   const auto status = std::make_shared<ShardStatus>();
   scan_replicas(
-      shard, kBatchSize,
+      shard,
       [&shard, status](const replica::HostedReplica& replica, const replica::ReplicaSet& set) {
         status->is_voting = status->is_voting || replica.is_voting();
         status->replicas.push_back(describe_replica(replica, *shard.get_view().metadata));

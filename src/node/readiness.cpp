@@ -1,6 +1,7 @@
 #include "node/readiness.h"
 
 #include "control/policy/health.h"
+#include "node/replica_scan.h"
 #include "node/shard_conditions.h"
 
 namespace vrlog::node {
@@ -27,27 +28,38 @@ bool has_spare_member(const ClusterView& view, GroupId group, NodeId local_node)
           std::ranges::count(nodes, local_node) > 0);
 }
 
-ShardReadiness check_shard(Shard& shard) {
-  ShardReadiness readiness{.waiting_for = check_caught_up(shard)};
-  if (!readiness.waiting_for.empty()) return readiness;
-  if (shard.get_replicas()->are_all_disks_full()) return {.waiting_for = "the disk is full"};
+void check_replica(Shard& shard, const replica::HostedReplica& replica,
+                   const replica::ReplicaSet& set, ShardReadiness& readiness) {
   const ClusterView& view = shard.get_view();
-  shard.get_replicas()->for_each_replica([&](const replica::HostedReplica& replica) {
-    const GroupId group = replica.get_group();
-    if (!readiness.waiting_for.empty() || !is_in_service(shard, group)) return;
-    const NodeId node = replica.get_protocol().get_durable_state().identity.node;
-    if (!replica.is_voting() &&
-        view.metadata->find_assignment(group)->membership.find_member(node) != nullptr) {
-      readiness.waiting_for = describe_problem(shard, group, "peers are refilling it");
-    } else if (!has_spare_member(view, group, node)) {
-      readiness.groups_without_spare.push_back(group);
-    } else if (shard.get_replicas()->search_sets(
-                   [=](const replica::ReplicaSet& set) { return set.needs_repair(group); })) {
-      readiness.restart_blocker =
-          describe_problem(shard, group, replica::ReplicaSet::kRepairProblem);
-    }
-  });
-  return readiness;
+  const GroupId group = replica.get_group();
+  if (!readiness.waiting_for.empty() || !is_in_service(shard, group)) return;
+  const NodeId node = replica.get_protocol().get_durable_state().identity.node;
+  if (!replica.is_voting() &&
+      view.metadata->find_assignment(group)->membership.find_member(node) != nullptr) {
+    readiness.waiting_for = describe_problem(shard, group, "peers are refilling it");
+  } else if (!has_spare_member(view, group, node)) {
+    readiness.groups_without_spare.push_back(group);
+  } else if (set.needs_repair(group)) {
+    readiness.restart_blocker = describe_problem(shard, group, replica::ReplicaSet::kRepairProblem);
+  }
+}
+
+void check_shard(Shard& shard, Function<void(ShardReadiness)> on_done) {
+  if (std::string problem = check_caught_up(shard); !problem.empty())
+    return on_done({.waiting_for = std::move(problem)});
+  if (shard.get_replicas()->are_all_disks_full())
+    return on_done({.waiting_for = "the disk is full"});
+  const auto readiness = std::make_shared<ShardReadiness>();
+  scan_replicas(
+      shard,
+      [&shard, readiness](const replica::HostedReplica& replica, const replica::ReplicaSet& set) {
+        check_replica(shard, replica, set, *readiness);
+      },
+      [&shard, readiness, on_done = std::move(on_done)](bool is_complete) mutable {
+        if (!is_complete && readiness->waiting_for.empty())
+          readiness->waiting_for = check_caught_up(shard);
+        on_done(std::move(*readiness));
+      });
 }
 
 }  // namespace
@@ -72,7 +84,7 @@ void ReadinessChecker::check_readiness(control::Agent& agent, Function<void(Read
     if (!readiness.waiting_for.empty()) readiness.restart_blocker = readiness.waiting_for;
     on_done(std::move(readiness));
   };
-  shards_.query_all(check_shard, std::move(merge_results));
+  shards_.collect_from_all<ShardReadiness>(&check_shard, std::move(merge_results));
 }
 
 }  // namespace vrlog::node

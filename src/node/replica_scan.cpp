@@ -1,35 +1,64 @@
 #include "node/replica_scan.h"
 
+#include "partition/partition.h"
+
 namespace vrlog::node {
 namespace {
 
-// At up to 2 us each.
-constexpr std::size_t kStatisticsBatchSize = 256;
 constexpr int kMaxStatisticsAttemptCount = 3;
 
 struct Scan {
+  // Returns false once the scan has ended.
+  bool run_step() {
+    if (groups.empty()) {
+      on_done(is_complete);
+      return false;
+    }
+    const GroupId group = groups.back();
+    groups.pop_back();
+    const auto try_visit = [&](const replica::ReplicaSet& set) {
+      replica::HostedReplica* replica = set.find_replica(group);
+      if (replica != nullptr && is_last(*replica, set)) groups.clear();
+      return replica != nullptr;
+    };
+    const ShardReplicas* replicas = shard->get_replicas();
+    is_complete &= replicas != nullptr && replicas->search_sets(try_visit);
+    return true;
+  }
+
+  Shard* shard = nullptr;
   // The next one is the last.
   std::vector<GroupId> groups;
-  std::size_t batch_size = 0;
-  ReplicaVisitor visit_replica;
+  // Visits a replica, and returns whether the scan ends with it.
+  Function<bool(replica::HostedReplica&, const replica::ReplicaSet&)> is_last;
   Function<void(bool)> on_done;
   bool is_complete = true;
 };
 
-void continue_scan(Shard& shard, Scan scan) {
-  const ShardReplicas* replicas = shard.get_replicas();
-  for (std::size_t count = 0; count < scan.batch_size && !scan.groups.empty(); ++count) {
-    const auto try_visit = [&](const replica::ReplicaSet& set) {
-      replica::HostedReplica* replica = set.find_replica(scan.groups.back());
-      if (replica != nullptr) scan.visit_replica(*replica, set);
-      return replica != nullptr;
-    };
-    scan.is_complete &= replicas != nullptr && replicas->search_sets(try_visit);
-    scan.groups.pop_back();
+std::vector<GroupId> list_running_groups(Shard& shard) {
+  std::vector<GroupId> groups;
+  if (const ShardReplicas* replicas = shard.get_replicas()) {
+    replicas->for_each_set([&](const replica::ReplicaSet& set) {
+      std::ranges::copy(set.get_running_groups(), std::back_inserter(groups));
+    });
   }
-  if (scan.groups.empty()) return scan.on_done(scan.is_complete);
-  shard.post_task(
-      [scan = std::move(scan)](Shard& target) mutable { continue_scan(target, std::move(scan)); });
+  return groups;
+}
+
+void start_scan(Scan scan) {
+  Shard& shard = *scan.shard;
+  for (std::size_t count = 0; count <= 2 * shard.get_options().replica_batch_size; ++count) {
+    if (!scan.run_step()) return;
+  }
+  shard.get_loop().start_background_job(
+      [scan = std::move(scan)]() mutable { return scan.run_step(); });
+}
+
+Duration get_transaction_age(const replica::HostedReplica& replica) {
+  if (!replica.is_leading() || !replica.get_type().has_records()) return {};
+  return dynamic_cast<const partition::Partition&>(replica.get_machine())
+      .get_statistics()
+      .transaction_age;
 }
 
 void add_replica(const replica::HostedReplica& replica, replica::ReplicaTotals& totals) {
@@ -47,9 +76,11 @@ void try_collect_statistics(Shard& shard, int attempt_number,
                             Function<void(std::vector<ShardStatistics>)> on_done) {
   const auto statistics = std::make_shared<std::vector<ShardStatistics>>(shard.list_statistics());
   scan_replicas(
-      shard, kStatisticsBatchSize,
+      shard,
       [statistics](const replica::HostedReplica& replica, const replica::ReplicaSet& /*set*/) {
         add_replica(replica, statistics->front().replicas);
+        Duration& oldest_age = statistics->front().oldest_transaction_age;
+        oldest_age = std::max(oldest_age, get_transaction_age(replica));
       },
       [&shard, attempt_number, statistics, on_done = std::move(on_done)](bool is_complete) mutable {
         // The counters would lack a replica that has stopped, and so appear to have been reset.
@@ -61,18 +92,28 @@ void try_collect_statistics(Shard& shard, int attempt_number,
 
 }  // namespace
 
-void scan_replicas(Shard& shard, std::size_t batch_size, ReplicaVisitor visit_replica,
-                   Function<void(bool)> on_done) {
-  Scan scan{.batch_size = batch_size,
-            .visit_replica = std::move(visit_replica),
-            .on_done = std::move(on_done)};
-  if (const ShardReplicas* replicas = shard.get_replicas()) {
-    replicas->for_each_set([&](const replica::ReplicaSet& set) {
-      std::ranges::copy(set.get_running_groups(), std::back_inserter(scan.groups));
-    });
-  }
-  std::ranges::reverse(scan.groups);
-  continue_scan(shard, std::move(scan));
+void scan_replicas(Shard& shard, ReplicaVisitor visit_replica, Function<void(bool)> on_done) {
+  auto is_last = [visit = std::move(visit_replica)](replica::HostedReplica& replica,
+                                                    const replica::ReplicaSet& set) mutable {
+    visit(replica, set);
+    return false;
+  };
+  std::vector<GroupId> groups = list_running_groups(shard);
+  std::ranges::reverse(groups);
+  start_scan({&shard, std::move(groups), std::move(is_last), std::move(on_done)});
+}
+
+void search_replicas(Shard& shard, Function<bool(replica::HostedReplica&)> predicate,
+                     Function<void(std::optional<GroupId>)> on_done) {
+  const auto found = std::make_shared<std::optional<GroupId>>();
+  auto is_last = [found, predicate = std::move(predicate)](
+                     replica::HostedReplica& replica, const replica::ReplicaSet& /*set*/) mutable {
+    if (predicate(replica)) *found = replica.get_group();
+    return found->has_value();
+  };
+  start_scan(
+      {&shard, list_running_groups(shard), std::move(is_last),
+       [found, on_done = std::move(on_done)](bool /*is_complete*/) mutable { on_done(*found); }});
 }
 
 void collect_shard_statistics(Shard& shard, Function<void(std::vector<ShardStatistics>)> on_done) {

@@ -1,7 +1,6 @@
 #include "node/shard.h"
 
 #include <ranges>
-#include "partition/partition.h"
 
 #include "base/log.h"
 #include "control/policy/cluster_view.h"
@@ -13,19 +12,6 @@
 #include "storage/sharding.h"
 
 namespace vrlog::node {
-namespace {
-
-Duration measure_transaction_age(const ShardReplicas& replicas) {
-  Duration age{};
-  replicas.for_each_replica([&](const replica::HostedReplica& replica) {
-    if (!replica.is_leading() || !replica.get_type().has_records()) return;
-    const auto& machine = dynamic_cast<const partition::Partition&>(replica.get_machine());
-    age = std::max(age, machine.get_statistics().transaction_age);
-  });
-  return age;
-}
-
-}  // namespace
 namespace {
 
 // Returns whether the topic is deleted, and peer may have booted from a disk that precedes that. An
@@ -213,8 +199,6 @@ std::vector<ShardStatistics> Shard::list_statistics() const {
   statistics.front().kafka = server_->get_statistics();
   statistics.front().peers = network_->get_statistics();
   statistics.front().router = router_.get_statistics();
-  if (storage_)
-    statistics.front().oldest_transaction_age = measure_transaction_age(storage_->replicas);
   return statistics;
 }
 
@@ -454,15 +438,12 @@ void Shard::record_peer_activity(NodeId node) {
 }
 
 void Shard::handle_protocol_frame(NodeId sender, GroupId group, const format::Frame& frame) {
-  replica::HostedReplica* replica = find_replica(group);
-  if (replica == nullptr) return;
+  if (find_replica(group) == nullptr) return;
   storage_->replicas.record_message(sender);
-  replica->send_event([&](vsr::Replica& protocol, MonotonicTime now) {
-    if (const Result<> result = protocol.handle_frame(sender, frame, now); !result) {
-      log_warning("event=frame_rejected group={} sender={} reason={:?}", group, sender,
-                  result.error().message);
-    }
-  });
+  if (const Result<> result = storage_->replicas.handle_frame(sender, group, frame); !result) {
+    log_warning("event=frame_rejected group={} sender={} reason={:?}", group, sender,
+                result.error().message);
+  }
 }
 
 void Shard::handle_message(const net::FrameSource& source, replica::ForwardedRequests message) {
@@ -520,7 +501,7 @@ void Shard::handle_message(const net::FrameSource& source,
   for (const vsr::Heartbeat& heartbeat : message.heartbeats) {
     if (may_lack_deletion(*view_.metadata, source.peer, heartbeat.group.topic)) continue;
     run_on_home_shard(heartbeat.group, [sender = source.peer.node_id, heartbeat](Shard& home) {
-      if (home.storage_) home.storage_->replicas.handle_heartbeat(sender, heartbeat);
+      if (home.storage_) home.storage_->replicas.handle_heartbeat({sender, heartbeat});
     });
   }
 }

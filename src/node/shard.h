@@ -51,6 +51,7 @@ class Shard final : net::PeerHost, RequestHandler {
   void apply_missed_revert(control::MissedRevert revert);
 
   const NodeOptions& get_options() const { return options_; }
+  io::EventLoop& get_loop() const { return loop_; }
   // Returns null on a frontend, and once the storage is released.
   ShardReplicas* get_replicas() { return storage_ ? &storage_->replicas : nullptr; }
   std::size_t get_index() const { return position_.index; }

@@ -1,15 +1,18 @@
 #include "node/shard_conditions.h"
 
 #include "control/policy/health.h"
-#include "node/shard.h"
+#include "node/replica_scan.h"
 
 namespace vrlog::node {
 namespace {
 
-std::string check_no_replica(Shard& shard, auto has_problem, std::string_view problem) {
-  if (shard.get_replicas() == nullptr) return {};
-  const replica::HostedReplica* replica = shard.get_replicas()->find_replica_if(has_problem);
-  return replica != nullptr ? describe_problem(shard, replica->get_group(), problem) : "";
+void check_no_replica(Shard& shard, Function<bool(replica::HostedReplica&)> has_problem,
+                      std::string_view problem, Function<void(std::string)> on_done) {
+  search_replicas(
+      shard, std::move(has_problem),
+      [&shard, problem, on_done = std::move(on_done)](std::optional<GroupId> group) mutable {
+        on_done(group ? describe_problem(shard, *group, problem) : "");
+      });
 }
 
 }  // namespace
@@ -20,7 +23,7 @@ std::string describe_problem(const Shard& shard, GroupId group, std::string_view
                      group.partition, problem);
 }
 
-std::string check_drained(Shard& shard) {
+void check_drained(Shard& shard, Function<void(std::string)> on_done) {
   const auto still_leads = [&](const replica::HostedReplica& replica) {
     return replica.was_last_to_lead() &&
            std::ranges::any_of(
@@ -28,14 +31,15 @@ std::string check_drained(Shard& shard) {
                  return shard.get_network().is_connected(member.node, net::Lane::kReplication);
                });
   };
-  return check_no_replica(shard, still_leads, "no other member has taken over as primary");
+  check_no_replica(shard, still_leads, "no other member has taken over as primary",
+                   std::move(on_done));
 }
 
-std::string check_checkpointed(Shard& shard) {
+void check_checkpointed(Shard& shard, Function<void(std::string)> on_done) {
   const auto is_busy = [](replica::HostedReplica& replica) {
     return replica.get_checkpointer().is_busy() || replica.has_pending_proposals();
   };
-  return check_no_replica(shard, is_busy, "a checkpoint or a proposal is in progress");
+  check_no_replica(shard, is_busy, "a checkpoint or a proposal is in progress", std::move(on_done));
 }
 
 bool is_in_service(Shard& shard, GroupId group) {

@@ -2,19 +2,20 @@
 
 #include <string>
 
+#include "base/function.h"
 #include "base/ids.h"
 
-// The conditions that a restart waits for. Each returns what the shard still lacks, or an empty
-// string.
+// The conditions that a restart waits for. Each returns or reports what the shard still lacks, or
+// an empty string.
 namespace vrlog::node {
 
 class Shard;
 
 // Every group that has a connected peer has started a view with another primary.
-std::string check_drained(Shard& shard);
+void check_drained(Shard& shard, Function<void(std::string)> on_done);
 
 // No checkpoint is in progress, and every proposal has its outcome.
-std::string check_checkpointed(Shard& shard);
+void check_checkpointed(Shard& shard, Function<void(std::string)> on_done);
 
 // The node has joined a cluster, and each of its members holds the log of a started view.
 std::string check_caught_up(Shard& shard);

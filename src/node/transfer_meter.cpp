@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "node/replica_scan.h"
+
 namespace vrlog::node {
 namespace {
 
@@ -16,16 +18,17 @@ std::uint64_t get_received_size(Shard& shard) {
   return size;
 }
 
-// Returns the stored size of the replicas that their primaries cannot count as in sync.
-std::uint64_t get_incomplete_size(Shard& shard) {
-  std::uint64_t size = 0;
-  if (shard.get_replicas() == nullptr) return size;
-  shard.get_replicas()->for_each_replica([&](const replica::HostedReplica& replica) {
-    const vsr::RecordStore* records = replica.get_machine().get_record_store();
-    if (records != nullptr && (!replica.is_voting() || replica.is_transferring()))
-      size += records->get_stored_size();
-  });
-  return size;
+// Reports the stored size of the replicas that their primaries cannot count as in sync.
+void measure_incomplete_size(Shard& shard, Function<void(std::uint64_t)> on_done) {
+  const auto size = std::make_shared<std::uint64_t>();
+  scan_replicas(
+      shard,
+      [size](const replica::HostedReplica& replica, const replica::ReplicaSet& /*set*/) {
+        const vsr::RecordStore* records = replica.get_machine().get_record_store();
+        if (records != nullptr && (!replica.is_voting() || replica.is_transferring()))
+          *size += records->get_stored_size();
+      },
+      [size, on_done = std::move(on_done)](bool /*is_complete*/) mutable { on_done(*size); });
 }
 
 }  // namespace
@@ -45,9 +48,10 @@ void TransferMeter::add_transfers(control::LoadSample& load) {
     const bool is_continued = bytes_per_second_ > 0 && incomplete_size_ > 0;
     bytes_per_second_ = is_continued ? ((3 * bytes_per_second_) + rate) / 4 : rate;
     if (size == 0 && incomplete_size_ == 0) return;
-    shards_.query_all(get_incomplete_size, [this](const std::vector<std::uint64_t>& stored_sizes) {
-      incomplete_size_ = std::reduce(stored_sizes.begin(), stored_sizes.end());
-    });
+    shards_.collect_from_all<std::uint64_t>(
+        &measure_incomplete_size, [this](const std::vector<std::uint64_t>& stored_sizes) {
+          incomplete_size_ = std::reduce(stored_sizes.begin(), stored_sizes.end());
+        });
   });
 }
 

@@ -30,6 +30,8 @@ class ReplicaOwner {
   virtual void schedule_reconciliation(GroupId group, MonotonicTime time) = 0;
   // Runs it inside the call.
   virtual void reconcile_primary(GroupId group) = 0;
+  // Must call continue_replay on the group's replica in a background job.
+  virtual void schedule_background_advance(GroupId group) = 0;
   // Whether node has connected so recently that some replicas have not contacted it yet.
   virtual bool is_peer_rejoining(NodeId node) const = 0;
   // Whether the group's replica has damaged records that another member may still supply. It sends

@@ -53,7 +53,7 @@ Replica::Replica(const ReplicaOptions& options, Effects& effects, BootState boot
   recover_log(std::move(boot.entries));
   if (log_.contains(boot.known_commit)) commit_through(boot.known_commit.op);
   // Every founder's durable record already holds the log of view 0, which is empty.
-  current_.is_normal = is_founding() && is_fresh() && is_member();
+  has_been_normal_ = current_.is_normal = is_founding() && is_fresh() && is_member();
 }
 
 void Replica::start_protocol(MonotonicTime now) {

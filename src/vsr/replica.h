@@ -57,6 +57,9 @@ class Replica {
   // Returns an error, and changes nothing, if the frame or an entry in it does not decode.
   Result<> handle_frame(NodeId sender, const format::Frame& frame, MonotonicTime now);
   void handle_heartbeat(NodeId sender, const Heartbeat& heartbeat, MonotonicTime now);
+  // Returns whether heartbeat is no step of a view change or a leadership check, which clients wait
+  // for. A replica that is joining its group has no such clients.
+  bool can_delay_heartbeat(NodeId sender, const Heartbeat& heartbeat) const;
   // Calls add_heartbeat once for each peer.
   void collect_heartbeats(MonotonicTime now,
                           absl::FunctionRef<void(NodeId, const Heartbeat&)> add_heartbeat);
@@ -247,6 +250,8 @@ class Replica {
   bool reaches_majority() const { return leadership_.reaches_majority(); }
   format::EpochView get_view() const { return view_; }
   Role get_role() const;
+  // Whether the replica has been the primary or a backup of any view since this boot.
+  bool has_been_normal() const { return has_been_normal_; }
   // The membership and format version as of the last committed entry.
   const format::Membership& get_membership() const { return membership_; }
   FormatVersion get_format_version() const { return format_version_; }
@@ -504,6 +509,7 @@ class Replica {
   MonotonicTime now_;
   MonotonicTime host_time_;
   bool is_started_ = false;
+  bool has_been_normal_ = false;
   // The event changed more than the normal path handles.
   bool needs_advance_ = false;
 

@@ -11,6 +11,19 @@ void Replica::collect_heartbeats(MonotonicTime now,
   for (const Peer& peer : peers_) add_heartbeat(peer.node, make_heartbeat(peer));
 }
 
+bool Replica::can_delay_heartbeat(NodeId sender, const Heartbeat& heartbeat) const {
+  if (!has_been_normal_ || is_founding()) return true;
+  if (!is_operating() || next_view_ > view_.view || announced_.requests_view_change) return false;
+  const bool ends_view = heartbeat.next_view > view_.view || heartbeat.requests_view_change;
+  if (heartbeat.view > view_ || (heartbeat.view == view_ && ends_view)) return false;
+  if (is_view_primary()) return announced_.is_serving;
+  const Peer* primary = find_primary_peer();
+  if (primary == nullptr || primary->node != sender) return true;
+  const auto* start_view = heartbeat.find_message<StartView>();
+  return start_view != nullptr && start_view->is_serving &&
+         heartbeat.nonce == primary->heartbeat.nonce;
+}
+
 void Replica::receive_message(NodeId sender, const Heartbeat& heartbeat) {
   if (is_excluded_by_pairing(sender, heartbeat)) return release_partner();
   const auto [peer, needs_reply, has_rebooted] = peers_.record_heartbeat(sender, heartbeat, now_);

@@ -190,7 +190,7 @@ void Replica::enter_normal_status() {
   log_view_ = view_;
   writes_.mark_log_replaced();
   staged_.discard_prepared_before(view_);
-  current_.is_normal = true;
+  has_been_normal_ = current_.is_normal = true;
   current_.target.reset();
   failed_view_count_ = 0;
   fetcher_.reset_requests();

@@ -53,9 +53,11 @@ void AssignmentFollower::apply_metadata(std::shared_ptr<const control::ClusterMe
     topic_names_.record_topics(*metadata_);
   replicas_.update_willingness();
   if (!previous) replicas_.start_replicas();
-  if (!previous || was_registered != is_process_registered() ||
+  if (!previous || (was_registered && !is_process_registered()) ||
       control::affects_all_groups(*previous, *metadata_)) {
     replicas_.reconcile_replicas();
+  } else if (!was_registered && is_process_registered()) {
+    replicas_.reconcile_replicas_in_sweep();
   }
   const auto reconcile_if_local = [this](GroupId group, const control::Assignment* /*assignment*/) {
     if (replicas_.has_group(group)) replicas_.reconcile_replica(group);

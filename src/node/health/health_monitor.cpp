@@ -162,9 +162,8 @@ void HealthMonitor::publish_congested_peers() {
   if (std::exchange(congested_nodes_, congested_nodes) == congested_nodes) return;
   shards_.post_to_all([congested_nodes](Shard& shard) {
     if (shard.get_replicas() == nullptr) return;
-    shard.get_replicas()->broadcast_event([&](vsr::Replica& protocol, MonotonicTime time) {
-      protocol.handle_congested_nodes(congested_nodes, time);
-    });
+    shard.get_replicas()->for_each_set(
+        [&](replica::ReplicaSet& set) { set.set_congested_nodes(congested_nodes); });
   });
 }
 

@@ -44,11 +44,14 @@ void keep_highest(auto& values, std::size_t max_count, auto projection) {
 States freeze_led_coordinators(Shard& shard) {
   States states;
   if (shard.get_replicas() == nullptr) return states;
-  shard.get_replicas()->for_each_replica([&](const replica::HostedReplica& replica) {
-    if (replica.get_group().topic != kConsumerGroupTopic || !replica.is_leading()) return;
-    states.emplace(replica.get_group(), std::static_pointer_cast<const kafka::CoordinatorState>(
-                                            replica.get_machine().freeze_state()));
-  });
+  const control::Topic* topic = shard.get_view().metadata->find_topic(kConsumerGroupTopic);
+  for (std::uint32_t index = 0; topic != nullptr && index < topic->partitions.size(); ++index) {
+    const GroupId group{kConsumerGroupTopic, index};
+    const replica::HostedReplica* replica = shard.get_replicas()->find_replica(group);
+    if (replica == nullptr || !replica->is_leading()) continue;
+    states.emplace(group, std::static_pointer_cast<const kafka::CoordinatorState>(
+                              replica->get_machine().freeze_state()));
+  }
   return states;
 }
 

@@ -8,10 +8,9 @@ namespace {
 using TopicSizes = std::map<TopicId, std::uint64_t>;
 
 void measure_topic_sizes(Shard& shard, Function<void(TopicSizes)> on_done) {
-  constexpr std::size_t kBatchSize = 512;
   const auto sizes = std::make_shared<TopicSizes>();
   scan_replicas(
-      shard, kBatchSize,
+      shard,
       [sizes](const replica::HostedReplica& replica, const replica::ReplicaSet& /*set*/) {
         if (const vsr::RecordStore* records = replica.get_machine().get_record_store())
           (*sizes)[replica.get_group().topic] += records->get_stored_size();

@@ -85,8 +85,12 @@ class ShardReplicas {
   void record_message(NodeId sender) {
     for (const auto& part : parts_) part->replicas.record_message(sender);
   }
-  void handle_heartbeat(NodeId sender, const vsr::Heartbeat& heartbeat) {
-    for (const auto& part : parts_) part->replicas.handle_heartbeat(sender, heartbeat);
+  void handle_heartbeat(const replica::ReceivedHeartbeat& received) {
+    for (const auto& part : parts_) part->replicas.handle_heartbeat(received);
+  }
+  Result<> handle_frame(NodeId sender, GroupId group, const format::Frame& frame) {
+    for (const auto& part : parts_) TRY(part->replicas.handle_frame(sender, group, frame));
+    return {};
   }
 
   // The sum over all volumes of this process, so that it never decreases.

@@ -25,6 +25,7 @@ class AdmissionQueue {
   // Queues the request if it has the current token. Otherwise it answers or holds it as a probe.
   void add_request(RoutedRequest& routed, ReplyAddress reply_address);
   void answer_probes();
+  bool has_probes() const { return !probes_.empty(); }
 
   RingQueue<WaitingRequest>& get_requests() { return requests_; }
   // See GroupType::is_read.

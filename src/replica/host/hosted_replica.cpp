@@ -18,6 +18,8 @@ constexpr std::uint64_t kMinSnapshotInstallRate = 16 << 20;
 constexpr Duration kMaxLearnerTransferDelay = 250ms;
 constexpr std::size_t kPinnedCacheFactor = 4;
 constexpr std::uint32_t kPeriodsPerProbeAnswer = 10;
+// Applying this many entries takes about as long as visiting one replica of a batch.
+constexpr std::size_t kAppliedEntriesPerReplica = 8;
 
 // A release before 1.3.0 stores and sends no lineage.
 Lineage get_snapshot_lineage(const ReplicaSnapshot& snapshot) {
@@ -357,6 +359,7 @@ void HostedReplica::checkpoint_loaded_snapshot(ReplicaSnapshot snapshot) {
 
 void HostedReplica::handle_tick(MonotonicTime now) {
   if (is_closed()) return;
+  is_replay_postponed_ = false;
   liveness_generation_ = context_.liveness_generation;
   replica_.handle_tick(now);
   advance_replica();
@@ -386,8 +389,15 @@ void HostedReplica::request_repair() {
   if (!is_closed() && repair_) repair_->review_damage();
 }
 
-void HostedReplica::handle_heartbeat(NodeId sender, const vsr::Heartbeat& heartbeat) {
+bool HostedReplica::can_delay_heartbeat(NodeId sender, const vsr::Heartbeat& heartbeat) const {
+  return replica_.can_delay_heartbeat(sender, heartbeat) && type_.has_records() &&
+         !proposals_.has_waiting_barriers() && !admission_.has_probes();
+}
+
+void HostedReplica::handle_heartbeat(NodeId sender, const vsr::Heartbeat& heartbeat,
+                                     bool is_announcement) {
   replica_.handle_heartbeat(sender, heartbeat, get_time());
+  if (is_announcement) return schedule_advance();
   fork_monitor_->handle_heartbeat(heartbeat);
   // Otherwise the replicas of an idle group would keep activating each other.
   if (is_active_ || !replica_.is_quiescent()) schedule_advance();
@@ -421,7 +431,18 @@ Duration HostedReplica::get_idle_duration(MonotonicTime now) const {
 
 void HostedReplica::schedule_advance() {
   activate_replica();
-  advance_call_.schedule_call();
+  if (!is_replay_postponed_) advance_call_.schedule_call();
+}
+
+void HostedReplica::postpone_replay() {
+  is_replay_postponed_ = true;
+  context_.owner.schedule_background_advance(group_);
+}
+
+void HostedReplica::continue_replay() {
+  is_replay_postponed_ = false;
+  activate_replica();
+  advance_replica();
 }
 
 void HostedReplica::update_witness() {
@@ -493,11 +514,17 @@ void HostedReplica::advance_leadership_check() {
 void HostedReplica::apply_entries() {
   // The appends in flight can still commit, but the salvaged copy may lack them.
   if (is_sealed() && !std::exchange(is_seal_handled_, true)) proposals_.abandon_proposals();
-  while (!is_closed()) {
+  const std::size_t max_count = kAppliedEntriesPerReplica * context_.options.replica_batch_size;
+  for (std::size_t count = 0; !is_closed(); ++count) {
     if (is_leading() && (is_isolated_ || leading_view_ != replica_.get_leading_view())) {
       stop_leading();
     }
     if (is_applying_paused()) break;
+    if (count == max_count && type_.has_records()) {
+      hit_probe<"node.replay_continued_in_background">();
+      context_.owner.schedule_background_advance(group_);
+      break;
+    }
     const format::Entry* entry = replica_.take_committed_entry();
     if (entry == nullptr) break;
     if (entry->kind == format::EntryKind::kViewStart) ++leader_epoch_;
@@ -582,6 +609,7 @@ void HostedReplica::publish_location() {
 
 void HostedReplica::handle_request(RoutedRequest& request, ReplyAddress reply_address,
                                    AdmissionPacer& pacer) {
+  begin_replay();
   const bool is_ordered = request.request.is_ordered;
   if (is_ordered) {
     pacer.record_request(pacing_waiter_, request.request.body.size(),

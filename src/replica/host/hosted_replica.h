@@ -37,7 +37,10 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
     schedule_advance();
   }
 
-  void handle_heartbeat(NodeId sender, const vsr::Heartbeat& heartbeat);
+  // is_announcement is false for the heartbeats of a periodic bundle.
+  void handle_heartbeat(NodeId sender, const vsr::Heartbeat& heartbeat, bool is_announcement);
+  // Returns whether no client waits for the effect of heartbeat.
+  bool can_delay_heartbeat(NodeId sender, const vsr::Heartbeat& heartbeat) const;
   void handle_tick(MonotonicTime now);
   // The work of every second tick.
   void run_periodic_tasks(MonotonicTime now);
@@ -52,6 +55,14 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   void handle_request(RoutedRequest& request, ReplyAddress reply_address, AdmissionPacer& pacer);
   // Applies entries and admits requests at the end of this iteration.
   void schedule_advance();
+  // Leaves the entries that the boot has found to a background job. Until begin_replay, a tick or a
+  // request, the replica does not advance.
+  void postpone_replay();
+  void begin_replay() {
+    if (is_replay_postponed_) continue_replay();
+  }
+  // Applies some entries inside the call, and leaves the others to a background job.
+  void continue_replay();
   // A primary that reaches no majority serves nothing, so that its clients look for another one.
   void set_isolated(bool is_isolated) { is_isolated_ = is_isolated; }
   // A suspended replica applies nothing and keeps its state. It sends only heartbeats that say that
@@ -250,6 +261,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   std::uint32_t liveness_generation_ = context_.liveness_generation;
   std::uint32_t pending_archive_count_ = 0;
   bool is_active_ = false;
+  bool is_replay_postponed_ = false;
   bool is_isolated_ = false;
   bool is_suspended_ = false;
   bool is_admitting_ = false;

@@ -82,11 +82,13 @@ void ReplicaSet::reconcile_primaries() {
   primary_sweep_.start_sweep(reconcile_if_primary, kLocalSweepSpeedup);
 }
 
-std::vector<GroupId> ReplicaSet::list_busy_groups(
-    absl::FunctionRef<bool(const HostedReplica&)> predicate) const {
-  std::vector<GroupId> groups = activity_.list_busy_groups(context_.loop.get_monotonic_time());
-  std::erase_if(groups, [&](GroupId group) { return !predicate(*find_replica(group)); });
-  return groups;
+UrgentGroups ReplicaSet::list_busy_groups(
+    std::int64_t pause_factor, std::function<bool(const HostedReplica&)> predicate) const {
+  return {.groups = activity_.list_busy_groups(context_.loop.get_monotonic_time()),
+          .pause_factor = pause_factor,
+          .filter = [this, predicate = std::move(predicate)](GroupId group) {
+            return predicate(*find_replica(group));
+          }};
 }
 
 UrgentGroups ReplicaSet::list_busy_groups_without_primary() {
@@ -95,7 +97,7 @@ UrgentGroups ReplicaSet::list_busy_groups_without_primary() {
     return primary == NodeId{} ||
            (primary != context_.options.node_id && monitor_.has_node_failed(primary));
   };
-  return {.groups = list_busy_groups(lacks_primary)};
+  return list_busy_groups(0, lacks_primary);
 }
 
 }  // namespace vrlog::replica

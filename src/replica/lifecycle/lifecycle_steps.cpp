@@ -23,8 +23,20 @@ void ReplicaSet::reconcile_replicas() {
   for (const auto& [group, slot] : slots_) reconcile_replica(group);
 }
 
+void ReplicaSet::reconcile_replicas_in_sweep() {
+  if (running_.size() != slots_.size()) {
+    for (const auto& [group, slot] : slots_) {
+      if (slot.state != SlotState::kRunning) reconcile_replica(group);
+    }
+  }
+  reconciliation_sweep_.start_sweep([this](GroupId group) { reconcile_replica(group); },
+                                    kLocalSweepSpeedup);
+}
+
 void ReplicaSet::reconcile_replica(GroupId group) {
   if (!is_started_ || is_closing_) return;
+  // The node has admitted those heartbeats under the previous metadata.
+  backlog_.flush_group(group);
   const auto found = slots_.find(group);
   if (found == slots_.end())
     return plan_and_perform_step(group,
@@ -48,14 +60,12 @@ void ReplicaSet::reconcile_removed_replica(GroupId group) {
   reconcile_replica(group);
 }
 
-void ReplicaSet::handle_heartbeat(NodeId sender, const vsr::Heartbeat& heartbeat) {
+void ReplicaSet::observe_stopped_copy(NodeId sender, const vsr::Heartbeat& heartbeat) {
   const GroupId group = heartbeat.group;
-  if (HostedReplica* replica = find_replica(group)) {
-    if (replica->is_suspended()) {
-      observe_heartbeat(slots_.at(group).departure, sender, heartbeat, get_assignment_facts(group),
-                        get_lifecycle_time());
-    }
-    return replica->handle_heartbeat(sender, heartbeat);
+  if (running_.contains(group)) {
+    observe_heartbeat(slots_.at(group).departure, sender, heartbeat, get_assignment_facts(group),
+                      get_lifecycle_time());
+    return;
   }
   const auto slot = slots_.find(group);
   const auto* start_view = heartbeat.find_message<vsr::StartView>();

@@ -90,6 +90,7 @@ void ReplicaSet::start_replicas() {
   for (auto& [group, slot] : slots_) {
     if (slot.state != SlotState::kOpened) continue;
     const bool is_paced = slot.replica->get_type().has_records() && running_.size() >= batch_size_;
+    if (is_paced) slot.replica->postpone_replay();
     slot.replica->set_suspended(is_paced);
     start_replica(slot);
     slot.replica->set_suspended(false);
@@ -152,6 +153,7 @@ void ReplicaSet::close_replica(GroupId group, Task on_closed) {
   running_.erase(group);
   running_groups_.erase(group);
   ticks_.set_needs_every_tick(group, false);
+  backlog_.remove_group(group);
   cache_budget_.remove_group(group);
   activity_.remove_group(group);
   watch_members(slot, {});
@@ -195,16 +197,19 @@ void ReplicaSet::close_replicas(Task on_closed) {
   on_replicas_closed_ = [this, on_closed = std::move(on_closed)]() mutable {
     store_.close_store(std::move(on_closed));
   };
-  for (const auto& [group, slot] : slots_) {
-    if (slot.state == SlotState::kUnusable) close_replica(group, [] {});
+  if (running_.size() != slots_.size()) {
+    for (const auto& [group, slot] : slots_) {
+      if (slot.state == SlotState::kUnusable) close_replica(group, [] {});
+    }
   }
   // Requests can be waiting at these replicas, and closing answers them.
-  for_each_replica([this](const HostedReplica& replica) {
-    if (replica.was_last_to_lead() || replica.get_primary() == NodeId{})
-      close_replica(replica.get_group(), [] {});
-  });
-  closing_sweep_.start_sweep([this](GroupId group) { close_replica(group, [] {}); },
-                             kLocalSweepSpeedup);
+  const auto may_hold_requests = [this](GroupId group) {
+    const HostedReplica& replica = *find_replica(group);
+    return replica.was_last_to_lead() || replica.get_primary() == NodeId{};
+  };
+  closing_sweep_.start_sweep(
+      [this](GroupId group) { close_replica(group, [] {}); }, kLocalSweepSpeedup,
+      {.groups = {running_groups_.begin(), running_groups_.end()}, .filter = may_hold_requests});
   finish_closing();
 }
 

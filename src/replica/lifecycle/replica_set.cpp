@@ -103,17 +103,15 @@ void ReplicaSet::handle_peer_connected(NodeId node) {
   // A restarted member has usually caught up after this time.
   constexpr Duration kCatchUpDelay = 100ms;
   const auto send_connection = [=, this](GroupId group) {
-    HostedReplica& replica = *find_replica(group);
+    HostedReplica& replica = *find_current_replica(group);
     replica.send_event([&](vsr::Replica& protocol, MonotonicTime now) {
       protocol.handle_peer_connected(node, now);
       if (replica.is_leading()) schedule_reconciliation(group, now + kCatchUpDelay);
     });
   };
   // The backlog of a busy group would soon exceed its entry cache.
-  get_peer_sweep(node).start_sweep(
-      send_connection, 1,
-      {.groups = activity_.list_busy_groups(context_.loop.get_monotonic_time()),
-       .pause_factor = 1});
+  get_peer_sweep(node).start_sweep(send_connection, 1,
+                                   list_busy_groups(1, [](const HostedReplica&) { return true; }));
 }
 
 bool ReplicaSet::is_peer_rejoining(NodeId node) const {
@@ -128,12 +126,25 @@ void ReplicaSet::handle_peer_reset(NodeId node) {
   ++context_.liveness_generation;
   const auto send_reset = [=, this](GroupId group) {
     if (!reset_nodes_.contains(node)) return;
-    find_replica(group)->send_event([node](vsr::Replica& protocol, MonotonicTime now) {
+    find_current_replica(group)->send_event([node](vsr::Replica& protocol, MonotonicTime now) {
       protocol.handle_peer_reset(node, now);
     });
   };
   get_peer_sweep(node).start_sweep(send_reset, kFailoverSweepSpeedup,
                                    list_busy_groups_without_primary());
+}
+
+void ReplicaSet::set_congested_nodes(std::set<NodeId> nodes) {
+  const auto has_congested_primary = [nodes](const HostedReplica& replica) {
+    return nodes.contains(replica.get_primary());
+  };
+  auto send_nodes = [this, nodes = std::move(nodes)](GroupId group) {
+    find_current_replica(group)->send_event([&](vsr::Replica& protocol, MonotonicTime now) {
+      protocol.handle_congested_nodes(nodes, now);
+    });
+  };
+  congestion_sweep_.start_sweep(std::move(send_nodes), kFailoverSweepSpeedup,
+                                list_busy_groups(0, has_congested_primary));
 }
 
 void ReplicaSet::set_draining(bool is_draining) {
@@ -160,9 +171,7 @@ void ReplicaSet::sweep_willingness() {
     send_willingness(*find_replica(group), is_willing_to_lead(slots_.at(group)));
   };
   // Every urgent visit starts a handover, and about a third of the others do.
-  willingness_sweep_.start_sweep(
-      send_event, 1,
-      {.groups = list_busy_groups(std::mem_fn(&HostedReplica::is_leading)), .pause_factor = 2});
+  willingness_sweep_.start_sweep(send_event, 1, list_busy_groups(2, &HostedReplica::is_leading));
 }
 
 void ReplicaSet::update_repair_willingness(ReplicaSlot& slot) {
@@ -213,6 +222,16 @@ std::optional<std::pair<GroupId, std::string>> ReplicaSet::find_problem(
   return std::nullopt;
 }
 
+// After a boot, the control primary would otherwise get a problem for each of thousands of replicas
+// in one message, although none of their primaries counts them as in sync.
+bool ReplicaSet::awaits_first_contact(const HostedReplica& replica) const {
+  return !replica.get_protocol().has_been_normal() &&
+         std::ranges::any_of(peer_sweeps_, [&](const auto& entry) {
+           return !reset_nodes_.contains(entry.first) &&
+                  entry.second.is_pending(replica.get_group());
+         });
+}
+
 void ReplicaSet::report_problems() {
   absl::btree_set<GroupId> groups = std::exchange(nonvoting_groups_, {});
   for (const auto& [group, problem] : reported_problems_) groups.insert(group);
@@ -246,6 +265,7 @@ void ReplicaSet::add_statistics(ReplicaSetStatistics& statistics) const {
   statistics.transfers = context_.statistics;
   statistics.is_disk_full = store_.is_disk_full();
   statistics.replicas = closed_totals_;
+  if (running_.size() == slots_.size()) return;
   statistics.replicas.forked_replica_count = std::ranges::count_if(slots_, [](const auto& entry) {
     const ReplicaSlot& slot = entry.second;
     return slot.state != SlotState::kRunning && slot.replica &&

@@ -7,12 +7,14 @@
 #include <list>
 #include <map>
 #include <ranges>
+#include <set>
 
 #include "replica/lifecycle/replica_slot.h"
 #include "replica/schedule/activity_ranking.h"
 #include "replica/schedule/entry_cache_budget.h"
 #include "replica/schedule/group_sweep.h"
 #include "replica/schedule/group_timers.h"
+#include "replica/schedule/heartbeat_backlog.h"
 #include "replica/schedule/tick_scheduler.h"
 #include "replica/statistics.h"
 #include "replica/volume.h"
@@ -78,6 +80,9 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   // Also creates the group's replica if the metadata assigns one and the set has none.
   void reconcile_replica(GroupId group);
   void reconcile_replicas();
+  // The same with the running replicas in a sweep, for a change that none of them must learn at
+  // once.
+  void reconcile_replicas_in_sweep();
   // Removes a copy that is closed or has no slot from the store. on_deleted may be null.
   void delete_copy(GroupId group, DeletionProof proof, Task on_deleted);
   // The same for a copy whose facts must permit the deletion.
@@ -128,8 +133,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
     }
   }
 
-  // Returns a running replica that satisfies predicate, or null. It starts with the groups that a
-  // sweep reaches last, so that polling for the effect of a sweep is cheap.
+  // Returns a running replica that satisfies predicate, or null.
   HostedReplica* find_replica_if(auto predicate) const {
     for (const auto& [group, slot] : std::views::reverse(slots_)) {
       if (slot.state == SlotState::kRunning && predicate(*slot.replica)) return slot.replica.get();
@@ -137,10 +141,10 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
     return nullptr;
   }
 
-  // Calls HostedReplica::send_event on every running replica.
-  void broadcast_event(auto event) const {
-    for_each_replica([&](HostedReplica& replica) { replica.send_event(event); });
-  }
+  // replica_messages.cpp
+  // Both ignore a message for a group that the set lacks.
+  Result<> handle_frame(NodeId sender, GroupId group, const format::Frame& frame);
+  void handle_heartbeat(const ReceivedHeartbeat& received);
 
   // replica_ticks.cpp
   // Once in each heartbeat interval, returns the heartbeats for every peer node (possibly none).
@@ -158,7 +162,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
     return isolated_tick_count_ * context_.options.tick_interval >=
            context_.options.replica.failure_timeout;
   }
-  void handle_heartbeat(NodeId sender, const vsr::Heartbeat& heartbeat);
+  void set_congested_nodes(std::set<NodeId> nodes);
   void set_draining(bool is_draining);
   // Call it when AssignmentSource::is_excluded_from_leading may have changed.
   void update_willingness();
@@ -207,6 +211,9 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   void schedule_reconciliation(GroupId group, MonotonicTime time) override {
     reconciliation_timers_.add_timer(group, time);
   }
+  void schedule_background_advance(GroupId group) override {
+    advance_timers_.add_timer(group, context_.loop.get_monotonic_time());
+  }
   bool is_peer_rejoining(NodeId node) const override;
   void set_needs_repair(GroupId group, bool needs_repair) override;
   void handle_replica_error(const Error& error) override;
@@ -219,6 +226,12 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   }
   void update_repair_willingness(ReplicaSlot& slot);
   void report_problems();
+  bool awaits_first_contact(const HostedReplica& replica) const;
+
+  // replica_messages.cpp
+  // Returns a running replica that has handled all its earlier messages, or null.
+  HostedReplica* find_current_replica(GroupId group);
+  void deliver_heartbeat(const ReceivedHeartbeat& received);
 
   // replica_ticks.cpp
   void visit_group(GroupId group, TickScheduler::Duties duties, MonotonicTime now);
@@ -233,8 +246,8 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   void mark_unusable(GroupId group);
   void handle_liveness_change();
   // Returns the busy groups whose running replica satisfies predicate, the busiest first.
-  std::vector<GroupId> list_busy_groups(
-      absl::FunctionRef<bool(const HostedReplica&)> predicate) const;
+  UrgentGroups list_busy_groups(std::int64_t pause_factor,
+                                std::function<bool(const HostedReplica&)> predicate) const;
   // A failover takes them without a pause.
   UrgentGroups list_busy_groups_without_primary();
   void reconcile_slot(GroupId group, ReplicaSlot& slot, MonotonicTime now);
@@ -253,6 +266,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   void finish_closing();
 
   // lifecycle_steps.cpp
+  void observe_stopped_copy(NodeId sender, const vsr::Heartbeat& heartbeat);
   LifecycleTime get_lifecycle_time() const;
   void plan_and_perform_step(GroupId group, const SlotFacts& facts);
   void perform_step(GroupId group, const LifecycleStep& step);
@@ -280,7 +294,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   AssignmentSource& source_;
   storage::SegmentCache segment_cache_;
   ReplicaContext context_;
-  // Ticks and sweeps visit this many replicas in one iteration of the event loop.
+  // Ticks and sweeps visit this many replicas at once, and the others in background jobs.
   const std::size_t batch_size_;
   std::int64_t isolated_tick_count_ = 0;
   vsr::NodeMonitor monitor_{static_cast<std::uint64_t>(context_.options.replica.failure_timeout /
@@ -298,10 +312,17 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   GroupSweep closing_sweep_{context_.loop, running_groups_, batch_size_};
   GroupSweep liveness_sweep_{context_.loop, running_groups_, batch_size_};
   GroupSweep primary_sweep_{context_.loop, running_groups_, 3 * batch_size_};
-  GroupTimers wake_timers_{context_.loop, batch_size_,
-                           std::bind_front(&ReplicaSet::handle_wake_timer, this)};
+  GroupSweep reconciliation_sweep_{context_.loop, running_groups_, batch_size_};
+  GroupSweep congestion_sweep_{context_.loop, running_groups_, batch_size_};
+  GroupTimers wake_timers_{context_.loop, std::bind_front(&ReplicaSet::handle_wake_timer, this)};
+  GroupTimers advance_timers_{context_.loop, [this](GroupId group) {
+                                if (HostedReplica* replica = find_replica(group))
+                                  replica->continue_replay();
+                              }};
+  HeartbeatBacklog backlog_{context_.loop, batch_size_,
+                            std::bind_front(&ReplicaSet::deliver_heartbeat, this)};
   ActivityRanking activity_;
-  GroupTimers reconciliation_timers_{context_.loop, batch_size_,
+  GroupTimers reconciliation_timers_{context_.loop,
                                      [this](GroupId group) { reconcile_primary(group); }};
   std::map<NodeId, GroupSweep> peer_sweeps_;
   // The nodes that have sent nothing since their connection was reset.

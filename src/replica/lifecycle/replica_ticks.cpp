@@ -17,7 +17,7 @@ ReplicaSet::HeartbeatsByNode ReplicaSet::handle_tick(MonotonicTime now) {
       !monitor_.list_nodes().empty() && has_peers() ? isolated_tick_count_ + 1 : 0;
   if (context_.disk_check_deadline && *context_.disk_check_deadline <= now) {
     context_.disk_check_deadline.reset();
-    for_each_replica(std::mem_fn(&HostedReplica::schedule_advance));
+    for (const GroupId group : running_groups_) schedule_background_advance(group);
   }
   const TickScheduler::Duties duties = ticks_.get_next_duties();
   audit_idle_replicas();
@@ -38,6 +38,7 @@ void ReplicaSet::visit_group(GroupId group, TickScheduler::Duties duties, Monoto
   }
   HostedReplica* replica = found->second.replica;
   ReplicaSlot& slot = *found->second.slot;
+  backlog_.flush_group(group);
   replica->handle_tick(now);
   if (duties.should_reconcile) reconcile_slot(group, slot, now);
   if (!duties.should_send_heartbeats || find_replica(group) != replica) return;
@@ -92,7 +93,7 @@ void ReplicaSet::reconcile_slot(GroupId group, ReplicaSlot& slot, MonotonicTime 
   cache_budget_.record_size(group, protocol.get_cache_size());
   activity_.record_position(group, protocol.get_commit_id().op, protocol.get_commit_end_offset(),
                             now);
-  if (!replica.is_voting()) nonvoting_groups_.insert(group);
+  if (!replica.is_voting() && !awaits_first_contact(replica)) nonvoting_groups_.insert(group);
   slot.follower->run_periodic_tasks(replica);
   const TickedCopy facts = slot.get_tick_facts();
   perform_step(group, plan_lifecycle_step(facts));

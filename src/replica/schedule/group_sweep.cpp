@@ -6,9 +6,7 @@ namespace vrlog::replica {
 
 GroupSweep::GroupSweep(io::EventLoop& loop, const absl::btree_set<GroupId>& groups,
                        std::size_t batch_size)
-    : groups_(groups),
-      batch_size_(batch_size),
-      timer_(loop.create_timer([this] { visit_batch(); })) {}
+    : loop_(loop), groups_(groups), batch_size_(batch_size) {}
 
 void GroupSweep::start_sweep(Function<void(GroupId)> visit, std::int64_t speedup,
                              UrgentGroups urgent) {
@@ -21,7 +19,11 @@ void GroupSweep::start_sweep(Function<void(GroupId)> visit, std::int64_t speedup
   final_group_ = last_group_;
   has_wrapped_ = false;
   timer_->cancel_timer();
-  visit_batch();
+  start_batch();
+  // A group that is skipped takes a step too.
+  for (std::size_t step_count = 0; step_count <= 2 * batch_size_; ++step_count) {
+    if (!run_step()) return job_.cancel_job();
+  }
 }
 
 bool GroupSweep::is_pending(GroupId group) const {
@@ -30,30 +32,44 @@ bool GroupSweep::is_pending(GroupId group) const {
                       : group > last_group_ || group <= final_group_;
 }
 
-void GroupSweep::visit_batch() {
-  std::size_t count = visit_urgent_groups();
-  if (!urgent_.groups.empty()) return timer_->start_timer(urgent_.pause_factor * interval_);
-  while (const std::optional<GroupId> group = find_next_group()) {
-    const bool is_visited = visited_urgent_groups_.contains(*group);
-    if (!is_visited && count++ == batch_size_) return timer_->start_timer(interval_);
-    last_group_ = group;
-    if (!is_visited) visit_(*group);
-  }
-  visit_ = nullptr;
-  last_group_.reset();
-  visited_urgent_groups_ = {};
+void GroupSweep::start_batch() {
+  batch_time_ = loop_.get_monotonic_time();
+  batch_visit_count_ = 0;
+  job_.start_job();
 }
 
-std::size_t GroupSweep::visit_urgent_groups() {
-  std::size_t count = 0;
-  while (count < batch_size_ && !urgent_.groups.empty()) {
-    const GroupId group = urgent_.groups.back();
-    urgent_.groups.pop_back();
-    if (!groups_.contains(group) || !visited_urgent_groups_.insert(group).second) continue;
-    ++count;
+bool GroupSweep::run_step() {
+  if (!urgent_.groups.empty()) return visit_urgent_group();
+  const std::optional<GroupId> group = find_next_group();
+  if (!group) {
+    visit_ = nullptr;
+    urgent_ = {};
+    last_group_.reset();
+    visited_urgent_groups_ = {};
+    return false;
+  }
+  const bool is_visited = visited_urgent_groups_.contains(*group);
+  if (!is_visited && batch_visit_count_++ == batch_size_) return finish_batch(interval_);
+  last_group_ = group;
+  if (!is_visited) visit_(*group);
+  return true;
+}
+
+bool GroupSweep::visit_urgent_group() {
+  if (batch_visit_count_ == batch_size_) return finish_batch(urgent_.pause_factor * interval_);
+  const GroupId group = urgent_.groups.back();
+  urgent_.groups.pop_back();
+  if (groups_.contains(group) && (!urgent_.filter || urgent_.filter(group)) &&
+      visited_urgent_groups_.insert(group).second) {
+    ++batch_visit_count_;
     visit_(group);
   }
-  return count;
+  return true;
+}
+
+bool GroupSweep::finish_batch(Duration pause) {
+  timer_->start_timer(std::max(batch_time_ + pause - loop_.get_monotonic_time(), Duration{}));
+  return false;
 }
 
 std::optional<GroupId> GroupSweep::find_next_group() {

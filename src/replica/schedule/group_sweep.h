@@ -3,11 +3,12 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <functional>
 #include <optional>
 #include <vector>
 
 #include "base/ids.h"
-#include "io/event_loop.h"
+#include "io/background_job.h"
 
 namespace vrlog::replica {
 
@@ -17,10 +18,13 @@ struct UrgentGroups {
   std::vector<GroupId> groups;
   // The pause after a batch of them, in pauses of the other batches.
   std::int64_t pause_factor = 0;
+  // If set, it is called at each group's turn, and a group for which it returns false is not
+  // urgent.
+  std::function<bool(GroupId)> filter;
 };
 
-// Visits a set of groups in batches, with a pause between them. An event for thousands of replicas,
-// and the messages and writes that it causes, then delay no append by more than one batch.
+// Visits a set of groups in a background job. The job runs in batches with a pause between them,
+// which limits the messages and writes that an event for thousands of replicas causes.
 class GroupSweep {
  public:
   // groups may change at any time, also inside a visit.
@@ -36,14 +40,20 @@ class GroupSweep {
   bool is_pending(GroupId group) const;
 
  private:
-  void visit_batch();
-  // Returns how many groups it has visited.
-  std::size_t visit_urgent_groups();
+  void start_batch();
+  // These return false once the batch or the sweep has ended.
+  bool run_step();
+  bool visit_urgent_group();
+  bool finish_batch(Duration pause);
   std::optional<GroupId> find_next_group();
 
+  io::EventLoop& loop_;
   const absl::btree_set<GroupId>& groups_;
   const std::size_t batch_size_;
-  const std::unique_ptr<io::Timer> timer_;
+  io::BackgroundJob job_{loop_, [this] { return run_step(); }};
+  const std::unique_ptr<io::Timer> timer_ = loop_.create_timer([this] { start_batch(); });
+  MonotonicTime batch_time_;
+  std::size_t batch_visit_count_ = 0;
   Function<void(GroupId)> visit_;
   // Its groups are in reverse order.
   UrgentGroups urgent_;

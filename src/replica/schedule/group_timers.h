@@ -3,27 +3,26 @@
 #include <absl/container/btree_set.h>
 
 #include "base/ids.h"
-#include "io/event_loop.h"
+#include "io/background_job.h"
 
 namespace vrlog::replica {
 
-// Any number of timers for each group, of which one iteration of the event loop runs at most
-// batch_size.
+// Any number of timers for each group. A background job runs the expired ones.
 class GroupTimers {
  public:
-  GroupTimers(io::EventLoop& loop, std::size_t batch_size, Function<void(GroupId)> on_expiry);
+  GroupTimers(io::EventLoop& loop, Function<void(GroupId)> on_expiry);
 
   void add_timer(GroupId group, MonotonicTime deadline);
   void remove_timer(GroupId group, MonotonicTime deadline) { deadlines_.erase({deadline, group}); }
 
  private:
-  void run_expired_timers();
-  void start_next_timer();
+  // Returns false if no timer has expired.
+  bool run_first_timer();
 
   io::EventLoop& loop_;
-  const std::size_t batch_size_;
   Function<void(GroupId)> on_expiry_;
-  const std::unique_ptr<io::Timer> timer_;
+  io::BackgroundJob job_{loop_, [this] { return run_first_timer(); }};
+  const std::unique_ptr<io::Timer> timer_ = loop_.create_timer([this] { job_.start_job(); });
   absl::btree_set<std::pair<MonotonicTime, GroupId>> deadlines_;
 };
 

@@ -16,13 +16,11 @@ constexpr std::size_t kMinStaggeredBatchCount = 8;
 }  // namespace
 
 TickScheduler::TickScheduler(const HostOptions& options, io::EventLoop& loop, Callbacks callbacks)
-    : options_(options),
-      loop_(loop),
-      callbacks_(std::move(callbacks)),
-      timer_(loop.create_timer([this] {
-        visit_groups(options_.replica_batch_size);
+    : options_(options), loop_(loop), callbacks_(std::move(callbacks)), job_(loop, [this] {
+        if (visit_next_group()) return true;
         callbacks_.finish_batch();
-      })) {}
+        return false;
+      }) {}
 
 void TickScheduler::set_needs_every_tick(GroupId group, bool needs_every_tick) {
   if (needs_every_tick) {
@@ -40,33 +38,53 @@ TickScheduler::Duties TickScheduler::get_duties(std::uint32_t tick_count) const 
 }
 
 void TickScheduler::start_tick(std::size_t replica_count, MonotonicTime now) {
-  visit_groups(SIZE_MAX);
-  callbacks_.finish_batch();
   ++tick_count_;
+  if (visited_count_ < visits_.size()) {
+    has_skipped_tick_ = true;
+    return visit_short_timeout_groups(now);
+  }
   tick_time_ = now;
+  plan_visits(replica_count);
+  while (!visits_.empty() && visit_next_group()) {
+  }
+}
+
+// The control group and the coordinators have the lowest IDs.
+void TickScheduler::visit_short_timeout_groups(MonotonicTime now) {
+  std::vector<GroupId> groups;
+  for (const GroupId group : every_tick_groups_) {
+    if (groups.size() == options_.replica_batch_size) break;
+    if (active_groups_.contains(group)) groups.push_back(group);
+  }
+  for (const GroupId group : groups) callbacks_.visit_group(group, get_duties(tick_count_), now);
+}
+
+void TickScheduler::plan_visits(std::size_t replica_count) {
+  const bool has_all_duties = std::exchange(has_skipped_tick_, false);
+  const auto get_planned_duties = [&](std::uint32_t lead) {
+    return has_all_duties ? Duties{true, true} : get_duties(tick_count_ + lead);
+  };
   visits_.clear();
   visited_count_ = 0;
   const bool is_staggered = replica_count > kMinStaggeredBatchCount * options_.replica_batch_size;
-  for (const GroupId group : select_groups()) {
+  for (const GroupId group : select_groups(get_planned_duties(0))) {
     const bool is_ahead = is_staggered && (group.topic.value + group.partition) % 2 == 1;
-    const Duties duties = get_duties(tick_count_ + (is_ahead ? 1 : 0));
+    const Duties duties = get_planned_duties(is_ahead ? 1 : 0);
     if (!is_staggered || duties.should_reconcile || duties.should_send_heartbeats ||
         every_tick_groups_.contains(group)) {
       visits_.emplace_back(group, duties);
     }
   }
-  visit_groups(options_.replica_batch_size);
 }
 
 // Returns the active groups of this period, in rotation. Without a limit, an overloaded shard keeps
 // all replicas active, and their ticks and heartbeats then sustain the overload.
-std::vector<GroupId> TickScheduler::select_groups() {
+std::vector<GroupId> TickScheduler::select_groups(Duties duties) {
   const std::size_t count = std::max(kVisitsPerPeriod, active_groups_.size() / kMaxPeriodsPerVisit);
   if (active_groups_.size() <= count) return {active_groups_.begin(), active_groups_.end()};
   std::vector<GroupId> groups;
   std::ranges::copy_if(every_tick_groups_, std::back_inserter(groups),
                        [this](GroupId group) { return active_groups_.contains(group); });
-  const Duties duties = get_duties(tick_count_);
   auto next = active_groups_.upper_bound(last_selected_group_);
   for (std::size_t index = 0; index < count; ++index, ++next) {
     if (next == active_groups_.end()) next = active_groups_.begin();
@@ -76,19 +94,19 @@ std::vector<GroupId> TickScheduler::select_groups() {
   return groups;
 }
 
-void TickScheduler::visit_groups(std::size_t max_count) {
+bool TickScheduler::visit_next_group() {
   const MonotonicTime now = loop_.get_monotonic_time();
-  for (std::size_t count = 0; count < max_count && visited_count_ < visits_.size(); ++count) {
-    const auto [group, duties] = visits_[visited_count_++];
-    callbacks_.visit_group(group, duties, now);
-  }
-  timer_->cancel_timer();
-  if (visited_count_ == visits_.size()) return;
+  const auto [group, duties] = visits_.at(visited_count_++);
+  callbacks_.visit_group(group, duties, now);
+  if (visited_count_ == visits_.size()) return false;
+  const std::size_t batch_size = options_.replica_batch_size;
+  if (visited_count_ % batch_size != 0) return true;
   // The last batch is due when a fifth of the tick remains.
   const Duration remaining_time = tick_time_ + (options_.tick_interval * 4 / 5) - now;
   const auto batch_count =
-      static_cast<std::int64_t>((visits_.size() - visited_count_) / max_count) + 1;
+      static_cast<std::int64_t>((visits_.size() - visited_count_) / batch_size) + 1;
   timer_->start_timer(std::clamp(remaining_time / batch_count, Duration{}, kMaxBatchInterval));
+  return false;
 }
 
 }  // namespace vrlog::replica

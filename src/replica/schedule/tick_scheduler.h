@@ -2,12 +2,13 @@
 
 #include <absl/container/btree_set.h>
 
-#include "io/event_loop.h"
+#include "io/background_job.h"
 #include "replica/options.h"
 
 namespace vrlog::replica {
 
-// Chooses the groups that each tick visits, and spreads the visits over the tick's interval.
+// Chooses the groups that each tick visits, and spreads the visits over the tick's interval. All
+// but the first batch run in a background job.
 class TickScheduler {
  public:
   // What a visit does after it has given the replica its tick.
@@ -31,20 +32,25 @@ class TickScheduler {
   // For a replica with short timeouts. Among many replicas, the others get fewer ticks.
   void set_needs_every_tick(GroupId group, bool needs_every_tick);
 
-  // Completes the previous tick, and visits the first batch of the next one.
+  // Visits the first batch of the next tick. If the previous tick is unfinished, it continues, and
+  // only one batch of the replicas with short timeouts gets this one.
   void start_tick(std::size_t replica_count, MonotonicTime now);
   // Those of the tick that start_tick begins next.
   Duties get_next_duties() const { return get_duties(tick_count_ + 1); }
 
  private:
   Duties get_duties(std::uint32_t tick_count) const;
-  std::vector<GroupId> select_groups();
-  void visit_groups(std::size_t max_count);
+  void visit_short_timeout_groups(MonotonicTime now);
+  void plan_visits(std::size_t replica_count);
+  std::vector<GroupId> select_groups(Duties duties);
+  // Returns whether the batch has another visit. Otherwise it schedules the next batch.
+  bool visit_next_group();
 
   const HostOptions& options_;
   io::EventLoop& loop_;
   Callbacks callbacks_;
-  const std::unique_ptr<io::Timer> timer_;
+  io::BackgroundJob job_;
+  const std::unique_ptr<io::Timer> timer_ = loop_.create_timer([this] { job_.start_job(); });
   absl::btree_set<GroupId> active_groups_;
   absl::btree_set<GroupId> every_tick_groups_;
   // Where select_groups continues.
@@ -53,6 +59,8 @@ class TickScheduler {
   MonotonicTime tick_time_;
   std::vector<std::pair<GroupId, Duties>> visits_;
   std::size_t visited_count_ = 0;
+  // The next planned tick then has all duties.
+  bool has_skipped_tick_ = false;
 };
 
 }  // namespace vrlog::replica

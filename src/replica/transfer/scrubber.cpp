@@ -39,8 +39,7 @@ void Scrubber::scrub_wal() {
     chunk_size_ = size;
     if (size > 0) return;
     context_.store.scrub_records();
-    replicas_.for_each_replica(
-        [this](const HostedReplica& replica) { remaining_groups_.push_back(replica.get_group()); });
+    std::ranges::copy(replicas_.get_running_groups(), std::back_inserter(remaining_groups_));
     // A random start covers every group even if the node restarts more often than a pass ends.
     const std::size_t start = context_.loop.generate_random() % (remaining_groups_.size() + 1);
     std::ranges::rotate(remaining_groups_, remaining_groups_.begin() + start);

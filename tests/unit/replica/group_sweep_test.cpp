@@ -106,11 +106,11 @@ TEST(PacerTest, OperationsOfABatchShareATimeAndIdleTimeIsNotSaved) {
   EXPECT_THAT(reserve_delays(MonotonicTime(1s)), ElementsAre(0ms, 0ms, 2ms, 2ms, 4ms));
 }
 
-TEST(GroupTimersTest, RunsMoreThanOneBatchInTheOrderOfDeadlines) {
+TEST(GroupTimersTest, RunsTimersInTheOrderOfDeadlines) {
   environment::World world;
   io::EventLoop& loop = world.add_machine("node").start_process().get_loop();
   std::vector<std::uint32_t> indexes;
-  GroupTimers timers(loop, 2, [&](GroupId group) { indexes.push_back(group.partition); });
+  GroupTimers timers(loop, [&](GroupId group) { indexes.push_back(group.partition); });
   for (std::uint32_t index = 0; index < 4; ++index)
     timers.add_timer({kFirstUserTopic, index},
                      loop.get_monotonic_time() + (index == 0 ? 1s : 10ms));
