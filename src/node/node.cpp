@@ -59,17 +59,20 @@ format::VersionRange get_registered_versions(const NodeOptions& options) {
 
 void start_final_checkpoints(Shard& shard, Task on_done) {
   // The clients of a group that no other member has taken over wait until the successor has booted.
-  auto start_checkpoints =
-      [&shard, on_done = std::move(on_done)](std::optional<GroupId> led_group) mutable {
-        scan_replicas(
-            shard,
-            [led_group](replica::HostedReplica& replica, const replica::ReplicaSet& /*set*/) {
-              replica.stop_admitting();
-              replica.get_checkpointer().start_final_checkpoint(led_group.has_value());
-            },
-            [on_done = std::move(on_done)](bool /*is_complete*/) mutable { on_done(); });
-      };
-  search_replicas(shard, &replica::HostedReplica::is_leading, std::move(start_checkpoints));
+  const auto describe_urgency = [](const replica::HostedReplica& replica) {
+    return replica.is_leading() ? "it leads" : "";
+  };
+  auto start_checkpoints = [&shard,
+                            on_done = std::move(on_done)](const std::string& urgency) mutable {
+    scan_replicas(
+        shard,
+        [is_urgent = !urgency.empty()](replica::HostedReplica& replica, const auto& /*set*/) {
+          replica.stop_admitting();
+          replica.get_checkpointer().start_final_checkpoint(is_urgent);
+        },
+        [on_done = std::move(on_done)](bool /*is_complete*/) mutable { on_done(); });
+  };
+  find_replica_problem(shard, describe_urgency, std::move(start_checkpoints));
 }
 
 class RunningNode final : public Node, NodeServices, control::AgentHost {
@@ -323,8 +326,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   void set_importing(bool is_importing) override { agent_->set_has_predecessor(is_importing); }
 
   void wait_until_caught_up(Duration timeout, Function<void(Result<>)> on_done) override {
-    const auto condition = [](Shard& shard, auto on_reason) { on_reason(check_caught_up(shard)); };
-    waiter_.wait_until(condition, timeout, std::move(on_done));
+    waiter_.wait_until(check_caught_up, timeout, std::move(on_done));
   }
 
  private:

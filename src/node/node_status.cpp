@@ -67,8 +67,11 @@ void collect_shard_status(Shard& shard, Function<void(ShardStatus)> on_done) {
         status->replicas.back()["data_directory"] = set.get_volume().get_path();
       },
       [&shard, status, on_done = std::move(on_done)](bool /*is_complete*/) mutable {
-        status->pending_work = find_pending_shard_work(shard, shard.get_options());
-        on_done(std::move(*status));
+        find_pending_shard_work(shard,
+                                [status, on_done = std::move(on_done)](std::string work) mutable {
+                                  status->pending_work = std::move(work);
+                                  on_done(std::move(*status));
+                                });
       });
 }
 

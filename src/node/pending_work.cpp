@@ -1,6 +1,6 @@
 #include "node/pending_work.h"
 
-#include "node/shard.h"
+#include "node/replica_scan.h"
 #include "node/shard_conditions.h"
 
 namespace vrlog::node {
@@ -51,27 +51,28 @@ std::string find_pending_node_work(const control::Agent& agent, const control::N
   return {};
 }
 
-std::string find_pending_shard_work(Shard& shard, const NodeOptions& options) {
+void find_pending_shard_work(Shard& shard, Function<void(std::string)> on_done) {
   const ShardReplicas* replicas = shard.get_replicas();
-  if (replicas == nullptr) return "the node has released its data directory";
-  if (replicas->is_moving_replica()) return "a replica is moving to another disk";
+  if (replicas == nullptr) return on_done(kReleasedProblem);
+  if (replicas->is_moving_replica()) return on_done("a replica is moving to another disk");
   if (replicas->search_sets(
           [](replica::ReplicaSet& set) { return set.get_context().store.is_purging(); }))
-    return "a WAL is being purged";
-  const ClusterView& view = shard.get_view();
-  const auto is_relevant = [&](GroupId group) {
-    return view.metadata->find_assignment(group) == nullptr || is_in_service(shard, group);
+    return on_done("a WAL is being purged");
+  const auto is_relevant = [&shard](GroupId group) {
+    return shard.get_view().metadata->find_assignment(group) == nullptr ||
+           is_in_service(shard, group);
   };
-  if (const auto problem = replicas->find_problem(is_relevant))
-    return describe_problem(shard, problem->first, problem->second);
-  std::string_view work;
-  const replica::HostedReplica* busy_replica =
-      replicas->find_replica_if([&](replica::HostedReplica& replica) {
-        work = is_relevant(replica.get_group()) ? find_pending_replica_work(view, options, replica)
-                                                : "";
-        return !work.empty();
+  const auto describe_work = [&shard, is_relevant](replica::HostedReplica& replica) {
+    return is_relevant(replica.get_group())
+               ? find_pending_replica_work(shard.get_view(), shard.get_options(), replica)
+               : "";
+  };
+  find_nonvoting_group(
+      shard, is_relevant,
+      [&shard, describe_work, on_done = std::move(on_done)](std::string problem) mutable {
+        if (!problem.empty()) return on_done(std::move(problem));
+        find_replica_problem(shard, describe_work, std::move(on_done));
       });
-  return busy_replica != nullptr ? describe_problem(shard, busy_replica->get_group(), work) : "";
 }
 
 }  // namespace vrlog::node

@@ -12,6 +12,6 @@ namespace vrlog::node {
 class Shard;
 
 std::string find_pending_node_work(const control::Agent& agent, const control::NodeReport& report);
-std::string find_pending_shard_work(Shard& shard, const NodeOptions& options);
+void find_pending_shard_work(Shard& shard, Function<void(std::string)> on_done);
 
 }  // namespace vrlog::node

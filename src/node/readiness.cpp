@@ -44,9 +44,8 @@ void check_replica(Shard& shard, const replica::HostedReplica& replica,
   }
 }
 
-void check_shard(Shard& shard, Function<void(ShardReadiness)> on_done) {
-  if (std::string problem = check_caught_up(shard); !problem.empty())
-    return on_done({.waiting_for = std::move(problem)});
+void check_caught_up_shard(Shard& shard, Function<void(ShardReadiness)> on_done) {
+  if (shard.get_replicas() == nullptr) return on_done({.waiting_for = kReleasedProblem});
   if (shard.get_replicas()->are_all_disks_full())
     return on_done({.waiting_for = "the disk is full"});
   const auto readiness = std::make_shared<ShardReadiness>();
@@ -55,11 +54,17 @@ void check_shard(Shard& shard, Function<void(ShardReadiness)> on_done) {
       [&shard, readiness](const replica::HostedReplica& replica, const replica::ReplicaSet& set) {
         check_replica(shard, replica, set, *readiness);
       },
-      [&shard, readiness, on_done = std::move(on_done)](bool is_complete) mutable {
-        if (!is_complete && readiness->waiting_for.empty())
-          readiness->waiting_for = check_caught_up(shard);
+      [&shard, readiness, on_done = std::move(on_done)](bool /*is_complete*/) mutable {
+        if (shard.get_replicas() == nullptr) readiness->waiting_for = kReleasedProblem;
         on_done(std::move(*readiness));
       });
+}
+
+void check_shard(Shard& shard, Function<void(ShardReadiness)> on_done) {
+  check_caught_up(shard, [&shard, on_done = std::move(on_done)](std::string problem) mutable {
+    if (!problem.empty()) return on_done({.waiting_for = std::move(problem)});
+    check_caught_up_shard(shard, std::move(on_done));
+  });
 }
 
 }  // namespace

@@ -1,5 +1,8 @@
 #include "node/replica_scan.h"
 
+#include <functional>
+
+#include "node/shard_conditions.h"
 #include "partition/partition.h"
 
 namespace vrlog::node {
@@ -7,51 +10,53 @@ namespace {
 
 constexpr int kMaxStatisticsAttemptCount = 3;
 
-struct Scan {
-  // Returns false once the scan has ended.
-  bool run_step() {
-    if (groups.empty()) {
-      on_done(is_complete);
+using GroupDescriber = Function<std::string(const replica::ReplicaSet&, GroupId)>;
+
+// Calls visit_group for each of groups, from the last one, until it returns false.
+void visit_groups(Shard& shard, std::vector<GroupId> groups, Function<bool(GroupId)> visit_group,
+                  Task on_done) {
+  auto run_step = [groups = std::move(groups), visit_group = std::move(visit_group),
+                   on_done = std::move(on_done)]() mutable {
+    if (groups.empty() || !visit_group(groups.back())) {
+      on_done();
       return false;
     }
-    const GroupId group = groups.back();
     groups.pop_back();
-    const auto try_visit = [&](const replica::ReplicaSet& set) {
-      replica::HostedReplica* replica = set.find_replica(group);
-      if (replica != nullptr && is_last(*replica, set)) groups.clear();
-      return replica != nullptr;
-    };
-    const ShardReplicas* replicas = shard->get_replicas();
-    is_complete &= replicas != nullptr && replicas->search_sets(try_visit);
     return true;
+  };
+  for (std::size_t count = 0; count <= 2 * shard.get_options().replica_batch_size; ++count) {
+    if (!run_step()) return;
   }
+  shard.get_loop().start_background_job(std::move(run_step));
+}
 
-  Shard* shard = nullptr;
-  // The next one is the last.
-  std::vector<GroupId> groups;
-  // Visits a replica, and returns whether the scan ends with it.
-  Function<bool(replica::HostedReplica&, const replica::ReplicaSet&)> is_last;
-  Function<void(bool)> on_done;
-  bool is_complete = true;
-};
-
-std::vector<GroupId> list_running_groups(Shard& shard) {
+// Returns the groups of list_groups(set) for all sets of the shard.
+std::vector<GroupId> collect_groups(Shard& shard, auto list_groups) {
   std::vector<GroupId> groups;
   if (const ShardReplicas* replicas = shard.get_replicas()) {
     replicas->for_each_set([&](const replica::ReplicaSet& set) {
-      std::ranges::copy(set.get_running_groups(), std::back_inserter(groups));
+      std::ranges::copy(std::invoke(list_groups, set), std::back_inserter(groups));
     });
   }
   return groups;
 }
 
-void start_scan(Scan scan) {
-  Shard& shard = *scan.shard;
-  for (std::size_t count = 0; count <= 2 * shard.get_options().replica_batch_size; ++count) {
-    if (!scan.run_step()) return;
-  }
-  shard.get_loop().start_background_job(
-      [scan = std::move(scan)]() mutable { return scan.run_step(); });
+void find_group_problem(Shard& shard, std::vector<GroupId> groups, GroupDescriber describe,
+                        Function<void(std::string)> on_done) {
+  const auto result = std::make_shared<std::string>();
+  auto visit_group = [&shard, result, describe = std::move(describe)](GroupId group) mutable {
+    if (shard.get_replicas() == nullptr) {
+      *result = kReleasedProblem;
+      return false;
+    }
+    shard.get_replicas()->for_each_set([&](const replica::ReplicaSet& set) {
+      if (const std::string problem = describe(set, group); !problem.empty())
+        *result = describe_problem(shard, group, problem);
+    });
+    return result->empty();
+  };
+  visit_groups(shard, std::move(groups), std::move(visit_group),
+               [result, on_done = std::move(on_done)]() mutable { on_done(std::move(*result)); });
 }
 
 Duration get_transaction_age(const replica::HostedReplica& replica) {
@@ -93,27 +98,46 @@ void try_collect_statistics(Shard& shard, int attempt_number,
 }  // namespace
 
 void scan_replicas(Shard& shard, ReplicaVisitor visit_replica, Function<void(bool)> on_done) {
-  auto is_last = [visit = std::move(visit_replica)](replica::HostedReplica& replica,
-                                                    const replica::ReplicaSet& set) mutable {
-    visit(replica, set);
-    return false;
+  const auto is_complete = std::make_shared<bool>(true);
+  auto visit_group = [&shard, is_complete,
+                      visit = std::move(visit_replica)](GroupId group) mutable {
+    const auto try_visit = [&](const replica::ReplicaSet& set) {
+      replica::HostedReplica* replica = set.find_replica(group);
+      if (replica != nullptr) visit(*replica, set);
+      return replica != nullptr;
+    };
+    const ShardReplicas* replicas = shard.get_replicas();
+    *is_complete &= replicas != nullptr && replicas->search_sets(try_visit);
+    return true;
   };
-  std::vector<GroupId> groups = list_running_groups(shard);
+  std::vector<GroupId> groups = collect_groups(shard, &replica::ReplicaSet::get_running_groups);
   std::ranges::reverse(groups);
-  start_scan({&shard, std::move(groups), std::move(is_last), std::move(on_done)});
+  visit_groups(shard, std::move(groups), std::move(visit_group),
+               [is_complete, on_done = std::move(on_done)]() mutable { on_done(*is_complete); });
 }
 
-void search_replicas(Shard& shard, Function<bool(replica::HostedReplica&)> predicate,
-                     Function<void(std::optional<GroupId>)> on_done) {
-  const auto found = std::make_shared<std::optional<GroupId>>();
-  auto is_last = [found, predicate = std::move(predicate)](
-                     replica::HostedReplica& replica, const replica::ReplicaSet& /*set*/) mutable {
-    if (predicate(replica)) *found = replica.get_group();
-    return found->has_value();
-  };
-  start_scan(
-      {&shard, list_running_groups(shard), std::move(is_last),
-       [found, on_done = std::move(on_done)](bool /*is_complete*/) mutable { on_done(*found); }});
+void find_replica_problem(Shard& shard,
+                          Function<std::string_view(replica::HostedReplica&)> describe,
+                          Function<void(std::string)> on_done) {
+  find_group_problem(
+      shard, collect_groups(shard, &replica::ReplicaSet::get_running_groups),
+      [describe = std::move(describe)](const replica::ReplicaSet& set, GroupId group) mutable {
+        replica::HostedReplica* replica = set.find_replica(group);
+        return std::string(replica != nullptr ? describe(*replica) : "");
+      },
+      std::move(on_done));
+}
+
+void find_nonvoting_group(Shard& shard, Function<bool(GroupId)> is_relevant,
+                          Function<void(std::string)> on_done) {
+  find_group_problem(
+      shard, collect_groups(shard, &replica::ReplicaSet::list_problem_candidates),
+      [is_relevant = std::move(is_relevant)](const replica::ReplicaSet& set,
+                                             GroupId group) mutable {
+        const std::string problem = set.describe_problem(group);
+        return !problem.empty() && is_relevant(group) ? problem : "";
+      },
+      std::move(on_done));
 }
 
 void collect_shard_statistics(Shard& shard, Function<void(std::vector<ShardStatistics>)> on_done) {

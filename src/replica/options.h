@@ -34,8 +34,8 @@ struct HostOptions {
   std::uint64_t transfer_chunk_size = std::uint64_t{1} << 20U;
   // The pause before each pass of the scrubber.
   Duration scrub_interval = 10min;
-  // Ticks, and events for all replicas of a shard, reach this many in one iteration of the event
-  // loop. The simulator lowers it.
+  // Ticks, and events for all replicas of a shard, reach this many at once, and the others in
+  // background jobs. The simulator lowers it.
   std::size_t replica_batch_size = 32;
   // An idle replica needs no visit. As a safeguard, a shard still activates this many in each
   // second, but none more than once in a quiescent interval. The simulator also sets it to 0.

@@ -33,11 +33,9 @@ void WalIndex::add_entry(WalEntry entry) {
     }
   }
   add_size(entry);
-  if (next == unapplied_.end()) {
-    unapplied_.push_back(std::move(entry));
-  } else {
-    unapplied_.insert(next, std::move(entry));
-  }
+  const std::ptrdiff_t index = next - unapplied_.begin();
+  unapplied_.push_element(std::move(entry));
+  std::rotate(unapplied_.begin() + index, unapplied_.end() - 1, unapplied_.end());
 }
 
 void WalIndex::mark_applied(Op op, format::EpochView prepared_in) {
@@ -52,6 +50,7 @@ void WalIndex::mark_applied(Op op, format::EpochView prepared_in) {
 void WalIndex::advance_checkpoint(Op op) {
   checkpoint_ = std::max(checkpoint_, op);
   mark_applied(op, {});
+  unapplied_.shrink_if_empty();
   std::erase_if(spans_, [&](const AppliedSpan& span) { return span.last_op <= op; });
   std::erase_if(applied_overflow_, [&](const WalEntry& entry) { return entry.id.op <= op; });
 }
@@ -59,12 +58,13 @@ void WalIndex::advance_checkpoint(Op op) {
 void WalIndex::drop_abandoned_entries(format::EpochView log_view) {
   // Views never decrease along a log, and the log of log_view contains what that view committed.
   if (applied_view_ != log_view) return;
-  std::erase_if(unapplied_, [&](const WalEntry& entry) {
+  const auto drop_if_abandoned = [&](const WalEntry& entry) {
     if (entry.prepared_in >= log_view) return false;
     hit_probe<"storage.abandoned_entry_dropped">();
     subtract_size(entry);
     return true;
-  });
+  };
+  unapplied_.erase(std::ranges::remove_if(unapplied_, drop_if_abandoned).begin(), unapplied_.end());
 }
 
 void WalIndex::set_overflow_file(format::EntryId id, OverflowFile file) {

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <deque>
 #include <memory>
 
+#include "base/ring_queue.h"
 #include "storage/records.h"
 
 namespace vrlog::storage {
@@ -61,7 +61,7 @@ class WalIndex {
   bool has_applied_overflow() const { return !applied_overflow_.empty(); }
   bool has_overflow_version_outside(format::VersionRange range) const;
   std::uint64_t get_unapplied_size() const { return unapplied_size_; }
-  const std::deque<WalEntry>& get_unapplied_entries() const { return unapplied_; }
+  const RingQueue<WalEntry>& get_unapplied_entries() const { return unapplied_; }
   // Returns kNoWalPosition if the checkpoint covers every applied entry.
   WalPosition get_oldest_applied_position() const;
   // Includes the unapplied entries.
@@ -87,7 +87,7 @@ class WalIndex {
   std::uint64_t unapplied_size_ = 0;
   std::uint64_t& total_unapplied_size_;
   // Ordered by id.
-  std::deque<WalEntry> unapplied_;
+  RingQueue<WalEntry> unapplied_;
   // The entries of unapplied_ that have an overflow_file.
   std::size_t unapplied_overflow_count_ = 0;
   // The applied entries above the checkpoint that have one, without their frames.

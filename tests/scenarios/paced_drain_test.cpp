@@ -4,6 +4,14 @@
 namespace vrlog::control {
 namespace {
 
+std::ptrdiff_t count_primaries(NodeCluster& cluster, std::uint32_t node,
+                               const std::string& topic = "events") {
+  return std::ranges::count_if(
+      cluster.call_admin(node, "node.status").at("replicas"), [&](const Json& replica) {
+        return replica.at("topic") == topic && replica.at("role") == "primary";
+      });
+}
+
 class ManyPrimaries : public testing::Test {
  protected:
   ManyPrimaries() {
@@ -11,18 +19,11 @@ class ManyPrimaries : public testing::Test {
     cluster.world.run_for(3s);
   }
 
-  std::ptrdiff_t count_primaries(std::uint32_t node) {
-    return std::ranges::count_if(
-        cluster.call_admin(node, "node.status").at("replicas"), [](const Json& replica) {
-          return replica.at("topic") == "events" && replica.at("role") == "primary";
-        });
-  }
-
   NodeCluster cluster{3};
 };
 
 TEST_F(ManyPrimaries, AreHandedOverInBatches) {
-  ASSERT_EQ(count_primaries(2), 200);
+  ASSERT_EQ(count_primaries(cluster, 2), 200);
   TestNode& node = cluster.get_node(2);
   bool is_drained = false;
   node.process->get_loop().post_task([&] {
@@ -31,11 +32,39 @@ TEST_F(ManyPrimaries, AreHandedOverInBatches) {
   });
   const Duration sweep_duration = 600 * replica::get_time_per_replica(600);
   cluster.world.run_for(sweep_duration / 2);
-  const std::ptrdiff_t primary_count = count_primaries(2);
+  const std::ptrdiff_t primary_count = count_primaries(cluster, 2);
   EXPECT_GT(primary_count, 50);
   EXPECT_LT(primary_count, 150);
   cluster.world.run_for((sweep_duration / 2) + 40ms);
   EXPECT_TRUE(is_drained);
+}
+
+class ManyBusyPrimaries : public testing::Test {
+ protected:
+  static constexpr int kPartitionCount = 600;
+
+  ManyBusyPrimaries() {
+    std::vector<NodeIds> assignments;
+    for (NodeIds nodes{1, 2, 3}; std::ssize(assignments) < kPartitionCount;) {
+      assignments.push_back(nodes);
+      std::ranges::rotate(nodes, nodes.begin() + 1);
+    }
+    cluster.create_topic("wide", assignments);
+    cluster.run_for(1s);
+    for (int index = 0; index < kPartitionCount; ++index)
+      cluster.retry_request(assignments[index].front(), make_append("first", "wide", index));
+    cluster.run_for(1s);
+  }
+
+  FaultCluster cluster;
+};
+
+TEST_F(ManyBusyPrimaries, FailOverWithoutPacing) {
+  ASSERT_EQ(count_primaries(cluster, 2, "wide"), kPartitionCount / 3);
+  cluster.kill_nodes({2});
+  cluster.world.run_for(40ms);
+  EXPECT_EQ(count_primaries(cluster, 1, "wide") + count_primaries(cluster, 3, "wide"),
+            kPartitionCount);
 }
 
 // The pause stands for a slow handshake.

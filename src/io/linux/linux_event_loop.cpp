@@ -20,7 +20,12 @@ namespace vrlog::io {
 namespace {
 
 // An append passes through up to six iterations, and can wait for a slice in each.
-constexpr Duration kMinBackgroundSlice = 200us;
+constexpr Duration kBackgroundSlice = 100us;
+// After this much other work in an iteration, the jobs get only 1 / kBusyDivisor of its time. The
+// messages and writes of a step cause about four times as much work in later iterations, so a
+// larger share would sustain an overload. See journal/design/iteration-budget.md.
+constexpr Duration kMinBusyDuration = 300us;
+constexpr int kBusyDivisor = 16;
 
 class EpollEventLoop final : public LinuxEventLoop {
  public:
@@ -145,11 +150,11 @@ class EpollEventLoop final : public LinuxEventLoop {
     network_.flush_streams(StreamKind::kClient);
   }
 
-  // The jobs get a third of a saturated loop, whose iterations are long.
   void run_background_slice() {
     const MonotonicTime now = get_monotonic_time();
+    const Duration busy_duration = now - busy_start_time_;
     const MonotonicTime deadline =
-        now + std::max(kMinBackgroundSlice, (now - busy_start_time_) / 2);
+        now + (busy_duration < kMinBusyDuration ? kBackgroundSlice : busy_duration / kBusyDivisor);
     background_jobs_.run_slice([&] { return get_monotonic_time() < deadline; });
     finish_tasks();
   }

@@ -13,9 +13,10 @@ constexpr Duration kMaxOverdueTime = 1min;
 
 class SerialQueue final : public DiskQueue {
  public:
-  SerialQueue(WorkerPool& pool, EventLoop& loop) : state_(std::make_shared<State>(pool, loop)) {}
+  SerialQueue(WorkerPool& pool, EventLoop& loop) : pool_(pool), loop_(loop) {}
 
   ~SerialQueue() override {
+    if (!state_) return;
     state_->is_closed = true;
     std::list<Job> dropped_jobs;
     const std::lock_guard lock(state_->mutex);
@@ -23,6 +24,7 @@ class SerialQueue final : public DiskQueue {
   }
 
   void enqueue_job(Job job) override {
+    if (!state_) state_ = std::make_shared<State>(pool_, loop_);
     {
       const std::lock_guard lock(state_->mutex);
       state_->jobs.push_back(std::move(job));
@@ -67,6 +69,9 @@ class SerialQueue final : public DiskQueue {
     if (state->is_scheduled) schedule_job(state);
   }
 
+  WorkerPool& pool_;
+  EventLoop& loop_;
+  // Null until the first job, which most queues of an idle replica never get.
   std::shared_ptr<State> state_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <sys/auxv.h>
 
+#include "base/heap_pages.h"
 #include "base/log_output.h"
 #include "base/memory.h"
 #include "io/linux/client_endpoints.h"
@@ -54,6 +55,7 @@ Result<> serve_until_stopped(NodeProcess& process, AddressMonitor& address_monit
   while (!process.signals.is_stop_requested()) {
     process.runtime.reload_certificates(process.signals.take_reload_request());
     release_idle_memory();
+    collapse_heap_pages();
     poll_environment();
     address_monitor.poll_address(process.runtime.get_listeners().get_client_count() > 0);
     if (!process.upgrade_listener) {

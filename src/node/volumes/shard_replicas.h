@@ -60,17 +60,9 @@ class ShardReplicas {
   replica::HostedReplica* find_replica(GroupId group) const {
     return search_sets([group](const replica::ReplicaSet& set) { return set.find_replica(group); });
   }
-  replica::HostedReplica* find_replica_if(auto predicate) const {
-    return search_sets(
-        [&](const replica::ReplicaSet& set) { return set.find_replica_if(predicate); });
-  }
   replica::UnusableSegments* find_unusable_segments(GroupId group) const {
     return search_sets(
         [group](const replica::ReplicaSet& set) { return set.find_unusable_segments(group); });
-  }
-  auto find_problem(absl::FunctionRef<bool(GroupId)> is_relevant) const {
-    return search_sets(
-        [&](const replica::ReplicaSet& set) { return set.find_problem(is_relevant); });
   }
   std::optional<GroupId> find_full_producer_table() const;
   void update_format_policies() const;

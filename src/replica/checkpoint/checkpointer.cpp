@@ -167,7 +167,15 @@ bool Checkpointer::acquire_permit() {
 }
 
 void Checkpointer::start_checkpoint_after(Duration delay) {
-  if (!start_timer_) start_timer_ = context_.loop.create_timer([this] { start_checkpoint(); });
+  if (!start_timer_) {
+    start_timer_ = context_.loop.create_timer([this] {
+      context_.loop.start_background_job(
+          [start = lifetime_->guard_callback([this] { start_checkpoint(); })]() mutable {
+            start();
+            return false;
+          });
+    });
+  }
   start_timer_->start_timer(delay);
 }
 

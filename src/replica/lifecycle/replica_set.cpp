@@ -200,26 +200,9 @@ void ReplicaSet::handle_primary_change(HostedReplica& replica) {
   slots_.at(replica.get_group()).follower->handle_primary_change(replica);
 }
 
-std::optional<std::pair<GroupId, std::string>> ReplicaSet::find_problem(
-    absl::FunctionRef<bool(GroupId)> is_relevant) const {
-  std::string problem;
-  const auto has_problem = [&](const auto& entry) {
-    problem_group_ = entry.first;
-    problem = entry.second.describe_problem().reason;
-    return !problem.empty() && is_relevant(entry.first);
-  };
-  const auto has_group_problem = [&](GroupId group) {
-    const auto found = slots_.find(group);
-    return found != slots_.end() && has_problem(*found);
-  };
-  // An idle replica has no problem.
-  if (has_group_problem(problem_group_) ||
-      (running_.size() == slots_.size()
-           ? std::ranges::any_of(std::views::reverse(ticks_.get_active_groups()), has_group_problem)
-           : std::ranges::any_of(std::views::reverse(slots_), has_problem))) {
-    return std::pair(problem_group_, std::move(problem));
-  }
-  return std::nullopt;
+std::vector<GroupId> ReplicaSet::list_problem_candidates() const {
+  if (running_.size() != slots_.size()) return list_groups();
+  return {ticks_.get_active_groups().begin(), ticks_.get_active_groups().end()};
 }
 
 // After a boot, the control primary would otherwise get a problem for each of thousands of replicas
@@ -246,7 +229,7 @@ void ReplicaSet::report_problems() {
     if (slot == slots_.end()) continue;
     if (slot->second.state == SlotState::kRunning) update_repair_willingness(slot->second);
     ProblemReport problem = slot->second.describe_problem();
-    // Unlike the problems of find_problem, this one does not keep the replica from voting.
+    // Unlike the problems of describe_problem, this one does not keep the replica from voting.
     if (problem.reason.empty() && slot->second.needs_repair) problem.reason = kRepairProblem;
     if (!problem.reason.empty()) changes.emplace_hint(changes.end(), group, std::move(problem));
   }

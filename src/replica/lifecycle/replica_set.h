@@ -133,14 +133,6 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
     }
   }
 
-  // Returns a running replica that satisfies predicate, or null.
-  HostedReplica* find_replica_if(auto predicate) const {
-    for (const auto& [group, slot] : std::views::reverse(slots_)) {
-      if (slot.state == SlotState::kRunning && predicate(*slot.replica)) return slot.replica.get();
-    }
-    return nullptr;
-  }
-
   // replica_messages.cpp
   // Both ignore a message for a group that the set lacks.
   Result<> handle_frame(NodeId sender, GroupId group, const format::Frame& frame);
@@ -171,9 +163,13 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   std::vector<NodeId> list_heartbeat_peers() const { return monitor_.list_nodes(); }
   void set_max_command_size(std::size_t size) { context_.max_command_size = size; }
 
-  // Returns a relevant group whose replica is not voting in a started view, or is missing, and why.
-  std::optional<std::pair<GroupId, std::string>> find_problem(
-      absl::FunctionRef<bool(GroupId)> is_relevant) const;
+  // Returns the groups that can have a problem: those whose replica is active, or does not run.
+  std::vector<GroupId> list_problem_candidates() const;
+  // Returns why the group's copy is not voting in a started view, or else an empty string.
+  std::string describe_problem(GroupId group) const {
+    const auto found = slots_.find(group);
+    return found != slots_.end() ? found->second.describe_problem().reason : "";
+  }
   static constexpr std::string_view kRepairProblem = "its damaged records are not repaired yet";
   bool needs_repair(GroupId group) const {
     const auto found = running_.find(group);
@@ -349,8 +345,6 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   std::uint32_t tick_count_ = 0;
   // The groups that were found not voting, or in need of repair, since the last report of problems.
   absl::btree_set<GroupId> nonvoting_groups_;
-  // The last result of find_problem. It is checked first, so that polling is cheap.
-  mutable GroupId problem_group_;
   bool is_started_ = false;
   bool is_draining_ = false;
   bool is_willing_to_lead_ = true;

@@ -1,3 +1,4 @@
+#include "base/heap_pages.h"
 #include "replica/lifecycle/replica_set.h"
 
 // The part of ReplicaSet that gives the active replicas their ticks and sends their heartbeats.
@@ -5,12 +6,15 @@ namespace vrlog::replica {
 namespace {
 
 constexpr std::uint32_t kTicksPerProblemReport = 10;
+// The objects of fewer replicas fit in the TLB.
+constexpr std::size_t kMinHugeHeapReplicaCount = 256;
 
 }  // namespace
 
 ReplicaSet::HeartbeatsByNode ReplicaSet::handle_tick(MonotonicTime now) {
   if (is_closing_) return {};
   context_.replica_count = running_.size();
+  if (running_.size() >= kMinHugeHeapReplicaCount) request_huge_heap_pages();
   context_.running_clock.get_monotonic_time();
   if (monitor_.handle_tick()) handle_liveness_change();
   isolated_tick_count_ =

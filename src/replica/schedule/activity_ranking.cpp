@@ -24,14 +24,16 @@ void ActivityRanking::record_position(GroupId group, Op op, Offset end_offset, M
 }
 
 std::vector<GroupId> ActivityRanking::list_busy_groups(MonotonicTime now) const {
-  std::vector<std::pair<MonotonicTime, GroupId>> ranks;
+  std::vector<std::pair<std::int64_t, GroupId>> ranks;
   for (const auto& [group, activity] : groups_) {
-    if (activity.decay_time > now - kBusyDuration) ranks.emplace_back(activity.decay_time, group);
+    if (activity.decay_time <= now - kBusyDuration) continue;
+    ranks.emplace_back(std::min<Duration>(now - activity.decay_time, -kHalfLife) / kHalfLife,
+                       group);
   }
-  std::ranges::sort(ranks, std::greater{});
+  std::ranges::sort(ranks);
   std::vector<GroupId> groups;
   groups.reserve(ranks.size());
-  for (const auto& [decay_time, group] : ranks) groups.push_back(group);
+  for (const auto& [rank, group] : ranks) groups.push_back(group);
   return groups;
 }
 

@@ -18,7 +18,8 @@ class ActivityRanking {
   void remove_group(GroupId group) { groups_.erase(group); }
 
   // Returns the groups with an append in about the last ten seconds, or with many before that. The
-  // busiest is first.
+  // busiest is first. Groups whose counts have the same power of two, or are below four, follow in
+  // the order of their IDs, so that the durable records of a batch share blocks of the table.
   std::vector<GroupId> list_busy_groups(MonotonicTime now) const;
 
  private:

@@ -1,7 +1,8 @@
 #pragma once
 
+#include <boost/container/deque.hpp>
+
 #include <array>
-#include <deque>
 #include <vector>
 
 #include "storage/segment/segment_cache.h"
@@ -66,7 +67,8 @@ class TailBuffer {
   Cursor find_batch(const Block& block, Offset offset) const;
 
   SegmentCache& cache_;
-  std::deque<Block> blocks_;
+  // Unlike std::deque, it allocates nothing before its first element.
+  boost::container::deque<Block> blocks_;
   // The number of leading blocks that are wholly written.
   std::size_t written_count_ = 0;
   std::size_t unwritten_size_ = 0;

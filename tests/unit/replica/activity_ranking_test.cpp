@@ -31,5 +31,20 @@ TEST(ActivityRanking, OrdersGroupsByRecentAppends) {
   EXPECT_THAT(ranking.list_busy_groups(now), ElementsAre(steady));
 }
 
+TEST(ActivityRanking, OrdersSimilarGroupsByTheirIds) {
+  const auto make_group = [](std::uint32_t index) { return GroupId{kFirstUserTopic, index}; };
+  ActivityRanking ranking;
+  MonotonicTime now;
+  std::uint32_t index = 0;
+  for (const int count : {1, 2, 1, 70, 100}) {
+    now += 100ms;
+    ranking.record_position(make_group(index), Op{}, Offset{}, now);
+    ranking.record_position(make_group(index++), Op{} + count, Offset{} + count, now);
+  }
+  EXPECT_THAT(
+      ranking.list_busy_groups(now),
+      ElementsAre(make_group(3), make_group(4), make_group(0), make_group(1), make_group(2)));
+}
+
 }  // namespace
 }  // namespace vrlog::replica

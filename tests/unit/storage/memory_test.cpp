@@ -2,6 +2,8 @@
 #include <sys/mman.h>
 
 #include "base/buffer_pool.h"
+#include "base/heap_pages.h"
+#include "base/memory.h"
 #include "storage/aligned_buffer.h"
 
 namespace vrlog::storage {
@@ -10,6 +12,17 @@ namespace {
 bool is_mapped(std::uint8_t* page) {
   unsigned char residency = 0;
   return ::mincore(page, 1, &residency) == 0;
+}
+
+TEST(HeapPages, RangeWithManyAbsentPagesIsNotNearlyResident) {
+  // An array of this size has a mapping of its own.
+  const SharedBytes memory = align_bytes(allocate_bytes(16 * kHugePageSize), kHugePageSize);
+  ::madvise(memory.get(), kHugePageSize, MADV_NOHUGEPAGE);
+  const std::span<std::byte> range = std::as_writable_bytes(std::span(memory.get(), kHugePageSize));
+  std::ranges::fill(range.first(kHugePageSize / 10 * 9), std::byte{1});
+  EXPECT_FALSE(is_nearly_resident(range));
+  std::ranges::fill(range.first(kHugePageSize / 100 * 99), std::byte{1});
+  EXPECT_TRUE(is_nearly_resident(range));
 }
 
 TEST(AlignedBuffer, IsAlignedForDirectIo) {
