@@ -10,7 +10,6 @@ from harness.faults.node_client import make_batch
 from harness.faults.node_faults import pause_nodes
 from harness.faults.produce_connection import encode_records
 from harness.scenarios.appends import append_values, check_not_overtaken
-from harness.scenarios.formats import revert_to_format
 from harness.upgrade import upgrade_node
 
 pytestmark = pytest.mark.bug(204)
@@ -24,8 +23,8 @@ REQUEST_TIMED_OUT = 7
 @pytest.mark.parametrize("is_connection_new", [False, True])
 def test_briefly_delayed_batch_is_not_overtaken(start_fault_cluster, connect_client,
                                                 format_version, is_connection_new):
-    cluster = start_fault_cluster(partition_count=1, failure_timeout="60s")
-    revert_to_format(cluster, format_version)
+    cluster = start_fault_cluster(partition_count=1, failure_timeout="60s",
+                                  format_version=format_version)
     primary_id = cluster.get_primary("events")
     forwarder_id = primary_id % 3 + 1
     client = connect_client(cluster, forwarder_id, client_id=CLIENT_ID)
