@@ -13,6 +13,14 @@ void clear_newer_fields(MetadataDelta& snapshot, FormatVersion version) {
     if (snapshot.roll) snapshot.roll->fleet_roll.reset();
     for (NodeInfo& node : snapshot.nodes) node.roll_step.reset();
   }
+  if (!has_feature(version, Feature::kAutoBalance)) {
+    for (auto& [group, assignment] : snapshot.assignments) assignment.is_pinned = false;
+    // An older release would continue an automatic rebalance as one that moves every replica.
+    if (std::optional<RebalanceState>& state = snapshot.rebalance) {
+      state = RebalanceState{.is_running = state->is_running && !state->is_automatic,
+                             .bytes_per_second = state->bytes_per_second};
+    }
+  }
   if (!has_feature(version, Feature::kPreviousLevel) && snapshot.formats)
     snapshot.formats->previous_level.reset();
   if (!has_feature(version, Feature::kFoundingBranch)) {

@@ -111,6 +111,8 @@ struct Assignment {
   bool has_abandoned_move = false;
   // It tells apart the groups that two histories of the control group have added with one GroupId.
   std::optional<BranchId> founding_branch;
+  // An operator has chosen target_nodes, so automatic balancing does not change them.
+  bool is_pinned = false;
 
   bool has_target(NodeId node) const { return std::ranges::count(target_nodes, node) > 0; }
   bool includes_node(NodeId node) const {
@@ -127,6 +129,7 @@ struct Assignment {
     field("is_sealed", self.is_sealed);
     field("has_abandoned_move", self.has_abandoned_move);
     field("founding_branch", self.founding_branch, Feature::kFoundingBranch);
+    field("is_pinned", self.is_pinned, Feature::kAutoBalance);
   }
 };
 
@@ -288,10 +291,16 @@ struct RebalanceState {
   bool is_running = false;
   // Limits the bytes a second that one node copies for groups that are moving. 0 means no limit.
   std::uint64_t bytes_per_second = 0;
+  // Automatic balancing has started the rebalance. Only with is_running.
+  bool is_automatic = false;
+  // Set by `rebalance pause`, until `rebalance start` or a change of kAutoBalanceSetting.
+  bool is_auto_balance_paused = false;
 
   static void visit_fields(auto& self, auto& field) {
     field("is_running", self.is_running);
     field("bytes_per_second", self.bytes_per_second);
+    field("is_automatic", self.is_automatic, Feature::kAutoBalance);
+    field("is_auto_balance_paused", self.is_auto_balance_paused, Feature::kAutoBalance);
   }
 };
 

@@ -69,12 +69,31 @@ struct VolumeReport {
   }
 };
 
+// The moving average of the bytes a second that clients append and fetch through one node. The sum
+// over all nodes is the traffic of a group's primary, also while that changes.
+struct TrafficReport {
+  static constexpr std::size_t kMaxGroupCount = 32;
+
+  // Of the busiest groups.
+  std::map<GroupId, std::uint64_t> group_rates;
+  // Of all others together.
+  std::uint64_t other_rate = 0;
+
+  bool operator==(const TrafficReport&) const = default;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("group_rates", self.group_rates);
+    field("other_rate", self.other_rate);
+  }
+};
+
 // The last sample of a node's work.
 struct LoadSample {
   ServiceSample service;
   // What the node's running state transfers have copied so far, and the rate of all its transfers.
   std::uint64_t transferred_size = 0;
   std::uint64_t transfer_bytes_per_second = 0;
+  TrafficReport traffic;
 
   bool operator==(const LoadSample&) const = default;
 
@@ -82,6 +101,7 @@ struct LoadSample {
     field("service", self.service);
     field("transferred_size", self.transferred_size);
     field("transfer_bytes_per_second", self.transfer_bytes_per_second);
+    field("traffic", self.traffic);
   }
 };
 

@@ -66,6 +66,7 @@ enum class Feature : std::uint8_t {
   kTopicState = 8,            // TopicDefinition::state
   kTransactions = 8,          // partition::TransactionTable, and the coordinators' transactions
   kCompaction = 8,            // CompactCommand, range files, sparse batches, and timestamp limits
+  kAutoBalance = 8,           // Assignment::is_pinned, and the automatic RebalanceState
   kFleetRolls = 8,            // FleetRoll, RollStep and NodeReport::load
 };
 

@@ -99,6 +99,8 @@ void ClusterView::change_targets(const std::vector<Move>& moves) {
         (assignment.membership.members.size() == 1 && assignment.is_moving()) ||
         std::ranges::any_of(assignment.target_nodes, is_dropped_learner);
     assignment.target_nodes = move.new_targets;
+    if (move.is_pinned && can_use_feature(Feature::kAutoBalance))
+      assignment.is_pinned = *move.is_pinned;
   }
   change_metadata(std::move(delta));
 }

@@ -11,6 +11,7 @@
 #include "control/metadata.h"
 #include "control/options.h"
 #include "control/policy/group_classes.h"
+#include "control/policy/imbalance.h"
 #include "control/policy/roll/progress.h"
 #include "control/policy/topic_timers.h"
 #include "control/reports.h"
@@ -66,6 +67,8 @@ struct Move {
   GroupId group;
   std::vector<NodeId> old_targets;
   std::vector<NodeId> new_targets;
+  // The next value of Assignment::is_pinned. Absent keeps the present one.
+  std::optional<bool> is_pinned;
 };
 
 // Everything that control decisions depend on: the metadata, with the changes that are not
@@ -178,6 +181,7 @@ class ClusterView {
   bool must_plan_inline = false;
   // Counts the calls of `rebalance.start`. Each outdates the step that is being planned.
   std::uint64_t rebalance_command_count = 0;
+  BalanceObservation balance;
   // As of the last repair plan.
   SpaceShortfall repair_shortfall;
 
