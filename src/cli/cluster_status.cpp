@@ -113,6 +113,7 @@ void print_cluster_status(const Json& status) {
   print_first_lines(status.at("restart_blockers"), kMaxRowCount);
   if (!status.at("warnings").empty()) fmt::print("Warnings:\n");
   print_first_lines(status.at("warnings"), kMaxRowCount);
+  print_hints(status);
   make_line_printer(
       "Nodes:   {live_node_count} of {node_count} up; format version {format_level}\n"
       "Groups:  {group_count} in all; {unhealthy_group_count} unhealthy, {unavailable_group_count} "

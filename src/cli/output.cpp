@@ -112,6 +112,11 @@ void print_first_lines(const Json& values, std::size_t max_count) {
   if (values.size() > max_count) fmt::print("  ... and {} more\n", values.size() - max_count);
 }
 
+void print_hints(const Json& response) {
+  for (const Json& hint : response.value("hints", Json::array()))
+    fmt::print("Hint: {}\n", format_value(hint));
+}
+
 void print_fields(const Json& object) {
   std::vector<Row> rows;
   for (const auto& [key, value] : object.items()) rows.push_back({key, format_field(key, value)});

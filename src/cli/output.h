@@ -46,6 +46,9 @@ void print_first_objects(const Json& objects, const std::vector<std::string>& ke
 // Prints at most max_count values as indented lines.
 void print_first_lines(const Json& values, std::size_t max_count);
 
+// Prints the field "hints" of response. Release 1.5.0 sends none.
+void print_hints(const Json& response);
+
 // Prints one "key  value" line for each field.
 void print_fields(const Json& object);
 

@@ -24,12 +24,19 @@ Command make_partition_command() {
        make_rack_force_parameter()});
   const auto seal_parameters = make_partition_parameters(
       {{"force", {"--force", "Seal it although it has a primary.", ValueType::kFlag}}});
+  const std::vector<Parameter> pin_parameters{
+      {"topic", make_positional("TOPIC", "The topic.")},
+      {"partition", {"--partition", "Change this partition only.", ValueType::kInteger}}};
   Command group = make_admin_group(
       "partition", "Manage one partition.",
       {{"partition.move", "Move a partition's replicas, and wait until they have moved.",
         move_parameters,
         make_line_printer("Partition {partition} of {topic} is on nodes {target_nodes}."),
         call_until_complete, "1d"},
+       {"partition.pin", "Exclude the partitions of a topic from automatic balancing.",
+        pin_parameters, make_line_printer("Pinned {partition_count} partitions of {topic}.")},
+       {"partition.unpin", "Let automatic balancing move the partitions of a topic.",
+        pin_parameters, make_line_printer("Unpinned {partition_count} partitions of {topic}.")},
        {"partition.seal", "Make a partition that has lost its majority permanently read-only.",
         seal_parameters,
         make_line_printer("Sealed partition {partition} of {topic}. Replicas that did not answer: "

@@ -22,12 +22,25 @@ std::string describe_remaining_work(const Json& status) {
                      describe_remaining_time(status));
 }
 
+void print_auto_balance(const Json& balance) {
+  make_line_printer(
+      "Automatic balancing: {state}; {reason}. Pinned partitions: {pinned_partition_count}.")(
+      balance);
+  for (const Json& imbalance : balance.at("imbalances")) {
+    fmt::print("  {} for {} s: {}\n", format_value(imbalance.at("goal")),
+               imbalance.at("age_ms").get<std::int64_t>() / 1000,
+               format_value(imbalance.at("description")));
+  }
+}
+
 void print_status(const Json& status) {
   make_line_printer(
       "Running: {is_running}. Complete: {is_complete}. Pending moves: "
       "{pending_move_count} ({pending_bytes}).")(status);
   if (const std::string work = describe_remaining_work(status); !work.empty())
     fmt::print("{}.\n", work);
+  // Release 1.5.0 lacks the field.
+  if (status.contains("auto_balance")) print_auto_balance(status.at("auto_balance"));
   print_first_objects(status.at("moving_groups"),
                       {"topic", "partition", "replicas", "target_nodes", "stored_bytes"},
                       kMaxRowCount);
@@ -63,8 +76,11 @@ Command make_rebalance_command() {
       {{"rebalance.plan", "Show the moves that a rebalance would make.", {}, print_plan},
        {"rebalance.start", "Start or resume a rebalance.", start_parameters, print_plan,
         start_rebalance},
-       {"rebalance.status", "Show the progress of a rebalance.", {}, print_status},
-       {"rebalance.pause", "Start no further moves.", {}, print_status}});
+       {"rebalance.status",
+        "Show the progress of a rebalance, and what automatic balancing does.",
+        {},
+        print_status},
+       {"rebalance.pause", "Start no further moves, also no automatic ones.", {}, print_status}});
 }
 
 }  // namespace vrlog::cli

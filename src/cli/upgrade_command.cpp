@@ -105,6 +105,7 @@ void print_format_change(const Json& result) {
   make_line_printer(result.contains("topics")
                         ? "Format version {format_version} is active for {topics}."
                         : "Format version {format_version} is active.")(result);
+  print_hints(result);
   if (result.at("down_nodes").empty()) return;
   make_line_printer("These nodes are down and convert when they return: {down_nodes}")(result);
 }

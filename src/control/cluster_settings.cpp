@@ -1,5 +1,6 @@
 #include "control/cluster_settings.h"
 
+#include "base/balance_settings.h"
 #include "base/user_names.h"
 #include "control/partition_limits.h"
 #include "control/policy/layout.h"
@@ -16,7 +17,16 @@ constexpr SettingRule kPartitionCount{"num.partitions", "1", kPlainUnits, 1,
 // A new cluster sets it. It is off in others, so that no roll locks out their clients.
 constexpr SettingRule kAnonymousRestriction{
     .name = kAnonymousRestrictionSetting, .default_value = "false", .alternatives = "true"};
-constexpr std::array kRules{kAnonymousRestriction, kAutomaticCreation, kPartitionCount};
+// A new cluster sets it. It is off in others, whose explicit assignments are not pinned yet. See
+// journal/design/automatic-balancing.md.
+constexpr SettingRule kAutoBalance{
+    .name = kAutoBalanceSetting, .default_value = "false", .alternatives = "true"};
+constexpr SettingRule kAutoBalanceDelay{"auto.balance.delay.ms", "300000", kTimeUnits, 1000,
+                                        30 * 24h / 1ms};
+constexpr SettingRule kAutoBalanceRate{"auto.balance.bytes.per.second", "33554432", kSizeUnits,
+                                       32 << 10};
+constexpr std::array kRules{kAnonymousRestriction, kAutoBalanceRate,   kAutoBalanceDelay,
+                            kAutoBalance,          kAutomaticCreation, kPartitionCount};
 
 EffectiveSetting get_effective_setting(const ClusterMetadata& metadata, const SettingRule& rule) {
   const Topic* topic = metadata.find_topic(kControlTopic);
@@ -52,6 +62,22 @@ bool is_anonymous_restricted(const ClusterMetadata& metadata) {
 
 bool is_topic_creation_automatic(const ClusterMetadata& metadata) {
   return get_effective_setting(metadata, kAutomaticCreation).value == "true";
+}
+
+bool is_auto_balance_enabled(const ClusterMetadata& metadata) {
+  return get_effective_setting(metadata, kAutoBalance).value == "true";
+}
+
+Duration get_auto_balance_delay(const ClusterMetadata& metadata) {
+  return std::stoll(get_effective_setting(metadata, kAutoBalanceDelay).value) * 1ms;
+}
+
+std::uint64_t get_auto_balance_rate(const ClusterMetadata& metadata) {
+  return std::stoull(get_effective_setting(metadata, kAutoBalanceRate).value);
+}
+
+std::string describe_auto_balance_command() {
+  return fmt::format("`vrlog cluster alter --config {}=true`", kAutoBalanceSetting);
 }
 
 std::uint32_t get_default_partition_count(const ClusterMetadata& metadata) {

@@ -1,5 +1,6 @@
 #include "control/metadata_format.h"
 
+#include "base/balance_settings.h"
 #include "base/user_names.h"
 #include "control/partition_limits.h"
 #include "format/encoder.h"
@@ -15,6 +16,10 @@ void clear_newer_fields(MetadataDelta& snapshot, FormatVersion version) {
   }
   if (!has_feature(version, Feature::kAutoBalance)) {
     for (auto& [group, assignment] : snapshot.assignments) assignment.is_pinned = false;
+    for (TopicDefinition& topic : snapshot.topics) {
+      std::erase_if(topic.state.cluster_settings,
+                    [](const auto& setting) { return is_auto_balance_setting(setting.first); });
+    }
     // An older release would continue an automatic rebalance as one that moves every replica.
     if (std::optional<RebalanceState>& state = snapshot.rebalance) {
       state = RebalanceState{.is_running = state->is_running && !state->is_automatic,

@@ -472,6 +472,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
       boot_positions_.release_positions(*store_);
     control::NodeReport report = load_.add_load(make_storage_report());
     if (report.load) transfers_.add_transfers(*report.load);
+    if (report.load && load_survey_) report.load->traffic = load_survey_->get_primary_traffic();
     for (const replica::VolumeStatus& volume : volumes_.list_statuses()) {
       if (volume.report) report.disks.push_back(*volume.report);
     }

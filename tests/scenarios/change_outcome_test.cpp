@@ -36,6 +36,8 @@ std::vector<Change> list_changes() {
   const Call set_quota{"quota.set", R"({"user":"app","limits":{"producer_byte_rate":1000}})"};
   const Call delete_quota{"quota.delete", R"({"user":"app"})"};
   const Call request_permit{"permit.request", R"({"node_id":4,"build_id":"new"})"};
+  const Call pin{"partition.pin", R"({"topic":"events"})"};
+  const Call unpin{"partition.unpin", R"({"topic":"events"})"};
   const Call start_rebalance{"rebalance.start"};
   const Call start_upgrade{"upgrade.start", R"({"release":"new"})"};
   constexpr FormatVersion kRollVersion = get_first_version(Feature::kFleetRolls);
@@ -54,6 +56,8 @@ std::vector<Change> list_changes() {
       {{"topic.promote", events}, alter, {{"topic.demote", events}}},
       {{"partition.move", R"({"topic":"events","partition":0,"nodes":[4,3,2]})"},
        {"partition.move", R"({"topic":"events","partition":0,"nodes":[4,2,1]})"}},
+      {pin, unpin, {}, get_first_version(Feature::kAutoBalance)},
+      {unpin, alter, {pin}, get_first_version(Feature::kAutoBalance)},
       {{"partition.seal", R"({"topic":"events","partition":0,"force":true})"}, alter},
       {start_rebalance, {"rebalance.start", R"({"bytes_per_second":0})"}},
       {{"rebalance.pause"}, {"rebalance.start", R"({"bytes_per_second":0})"}, {start_rebalance}},

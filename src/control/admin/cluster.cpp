@@ -1,3 +1,4 @@
+#include "control/admin/balance_status.h"
 #include "control/admin/capacity_status.h"
 #include "control/admin/handlers.h"
 #include "control/policy/formats.h"
@@ -239,6 +240,7 @@ Json make_partition_json(const ClusterView& view, GroupId group) {
   json["target_nodes"] = assignment.target_nodes;
   json["membership_epoch"] = assignment.membership.epoch;
   json["stored_bytes"] = view.get_stored_size(group);
+  json["is_pinned"] = assignment.is_pinned;
   json["is_sealed"] = assignment.is_sealed;
   json["health"] = kHealthNames.at(static_cast<std::size_t>(health.health));
   json["reason"] = health.reason;
@@ -281,7 +283,8 @@ Result<Json> get_cluster_status(ClusterView& view, const Arguments& arguments) {
               {"format_floor", metadata.formats.floor},
               {"topic_count", topic_count},
               {"builds", make_builds_json(view)},
-              {"warnings", list_warnings(view)}};
+              {"warnings", list_warnings(view)},
+              {"hints", list_balance_hints(view)}};
   std::vector<std::string> blockers;
   if (!has_quorum) blockers.emplace_back("the control group has no quorum");
   add_node_status(view, status, blockers);

@@ -1,5 +1,6 @@
 #include "control/cluster_settings.h"
 
+#include "base/balance_settings.h"
 #include "base/user_names.h"
 #include "control/admin/handlers.h"
 #include "control/admin/setting_changes.h"
@@ -16,8 +17,8 @@ Result<Json> get_cluster_settings(ClusterView& view, const Arguments& /*argument
 
 Result<Json> alter_cluster(ClusterView& view, const Arguments& arguments) {
   TopicDefinition topic = *view.get_metadata().find_topic(kControlTopic);
-  TRY(apply_settings(topic.state.cluster_settings, arguments.find_json("config"),
-                     store_cluster_setting));
+  const Json* changes = arguments.find_json("config");
+  TRY(apply_settings(topic.state.cluster_settings, changes, store_cluster_setting));
   const TopicSettings& settings = topic.state.cluster_settings;
   if (const auto restriction = settings.find(kAnonymousRestrictionSetting);
       restriction != settings.end() && restriction->second == "true" &&
@@ -28,7 +29,19 @@ Result<Json> alter_cluster(ClusterView& view, const Arguments& arguments) {
                       kAnonymousRestrictionSetting,
                       get_first_version(Feature::kAnonymousRestriction));
   }
-  if (!TRY(arguments.get_value("dry_run", false))) view.change_metadata({.topics = {topic}});
+  for (const auto& [name, value] : settings) {
+    if (is_auto_balance_setting(name) && !view.can_use_feature(Feature::kAutoBalance)) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "{} needs format version {}; run `vrlog upgrade finalize` first", name,
+                        get_first_version(Feature::kAutoBalance));
+    }
+  }
+  MetadataDelta delta{.topics = {topic}};
+  if (RebalanceState state = view.get_metadata().rebalance;
+      changes != nullptr && changes->contains(kAutoBalanceSetting) &&
+      std::exchange(state.is_auto_balance_paused, false))
+    delta.rebalance = state;
+  if (!TRY(arguments.get_value("dry_run", false))) view.change_metadata(std::move(delta));
   return get_cluster_settings(view, arguments);
 }
 

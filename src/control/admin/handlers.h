@@ -18,7 +18,7 @@ Handler delete_topic, undelete_topic, check_deletion, confirm_deletions;
 // topic_mirroring.cpp
 Handler promote_topic, demote_topic;
 // moves.cpp
-Handler set_control_nodes, move_partition, seal_partition;
+Handler set_control_nodes, move_partition, pin_partitions, unpin_partitions, seal_partition;
 // rebalance.cpp
 Handler get_rebalance_plan, start_rebalance, get_rebalance_status, pause_rebalance;
 // nodes.cpp

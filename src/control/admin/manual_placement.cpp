@@ -61,6 +61,7 @@ Result<std::map<GroupId, Assignment>> parse_assignments(const ClusterView& view,
                         "assignments of partition={}: {}", group.partition, nodes.error().message);
     }
     assignments[group] = make_founding_assignment(metadata, group, *nodes, topic.format_version);
+    assignments[group].is_pinned = view.can_use_feature(Feature::kAutoBalance);
     ++group.partition;
   }
   TRY(check_founders(view, assignments));

@@ -76,7 +76,7 @@ Result<Json> move_group(ClusterView& view, GroupId group, const std::vector<Node
   if (targets != old_targets) {
     TRY(check_may_start(arguments, "move"));
     TRY(check_targets(view, group, targets, TRY(arguments.get_value("force", false))));
-    view.change_targets({{group, old_targets, targets}});
+    view.change_targets({{group, old_targets, targets, /*is_pinned=*/group != kControlGroup}});
   }
   const Assignment& assignment = *view.get_metadata().find_assignment(group);
   std::string waiting_for;
@@ -117,6 +117,31 @@ Result<std::vector<NodeId>> get_requested_targets(const Assignment& assignment,
   return targets;
 }
 
+// Changes one partition, or without that argument every partition of the topic.
+Result<Json> set_pins(ClusterView& view, const Arguments& arguments, bool is_pinned) {
+  const auto topic = TRY(get_topic(view, TRY(arguments.get_value<std::string>("topic"))));
+  GroupId group{topic->id, 0};
+  std::size_t end_index = topic->partitions.size();
+  if (arguments.find_json("partition") != nullptr) {
+    group = TRY(get_group(view, arguments));
+    end_index = group.partition + 1;
+  }
+  if (!view.can_use_feature(Feature::kAutoBalance)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "pins need format version {}; run `vrlog upgrade finalize` first",
+                      get_first_version(Feature::kAutoBalance));
+  }
+  const Json json{{"topic", topic->name}, {"partition_count", end_index - group.partition}};
+  MetadataDelta delta;
+  for (; group.partition < end_index; ++group.partition) {
+    Assignment assignment = *topic->partitions[group.partition];
+    if (std::exchange(assignment.is_pinned, is_pinned) != is_pinned)
+      delta.assignments[group] = std::move(assignment);
+  }
+  if (!delta.assignments.empty()) view.change_metadata(std::move(delta));
+  return json;
+}
+
 // Whether the member on node can still vote, if only after a view change or an operator's command.
 bool may_have_replica(const ClusterView& view, GroupId group, NodeId node) {
   const ReplicaProblem problem = view.get_problem_code(node, group);
@@ -155,7 +180,20 @@ Result<Json> move_partition(ClusterView& view, const Arguments& arguments) {
                       "{} nodes were given, but the topic has replicas={}", targets.size(),
                       replica_count);
   }
+  // The present nodes can be an operator's choice too.
+  if (const Assignment& assignment = *view.get_metadata().find_assignment(group);
+      targets == assignment.target_nodes && view.can_use_feature(Feature::kAutoBalance) &&
+      !TRY(arguments.get_value("is_poll", false)))
+    TRY(set_pins(view, arguments, true));
   return move_group(view, group, targets, arguments);
+}
+
+Result<Json> pin_partitions(ClusterView& view, const Arguments& arguments) {
+  return set_pins(view, arguments, true);
+}
+
+Result<Json> unpin_partitions(ClusterView& view, const Arguments& arguments) {
+  return set_pins(view, arguments, false);
 }
 
 Result<Json> seal_partition(ClusterView& view, const Arguments& arguments) {

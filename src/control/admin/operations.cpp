@@ -39,6 +39,8 @@ constexpr auto kOperations = std::to_array<Operation>({
     {"topic.create_consumer_offsets", create_consumer_offsets, kIdempotent, ""},
     {"cluster.set_control_nodes", set_control_nodes, kIdempotent, "control_nodes force is_poll"},
     {"partition.move", move_partition, kIdempotent, "topic partition nodes from to force is_poll"},
+    {"partition.pin", pin_partitions, kIdempotent, "topic partition"},
+    {"partition.unpin", unpin_partitions, kIdempotent, "topic partition"},
     {"partition.seal", seal_partition, kIdempotent, "topic partition force"},
     {"rebalance.plan", get_rebalance_plan, kIdempotent, ""},
     {"rebalance.start", start_rebalance, kIdempotent, "bytes_per_second"},

@@ -1,5 +1,7 @@
 #include "control/policy/rebalance.h"
+#include "control/admin/balance_status.h"
 #include "control/admin/handlers.h"
+#include "control/cluster_settings.h"
 #include "control/policy/transfer_progress.h"
 
 namespace vrlog::control {
@@ -44,6 +46,7 @@ Result<Json> start_rebalance(ClusterView& view, const Arguments& arguments) {
   const std::uint64_t rate = TRY(arguments.get_value("bytes_per_second", kDefaultRebalanceRate));
   view.change_metadata({.rebalance = RebalanceState{.is_running = true, .bytes_per_second = rate}});
   ++view.rebalance_command_count;
+  view.balance = {};
   if (view.defers_planning) {
     view.pending_moves.reset();
     return Json::object();
@@ -85,6 +88,8 @@ Result<Json> get_rebalance_status(ClusterView& view, const Arguments& /*argument
   for (const auto& [node, sink] : sinks) remaining_size += sink.remaining_size;
   const std::optional<Duration> remaining_time = estimate_longest_transfer(sinks);
   return Json{{"is_running", state.is_running},
+              {"is_automatic", state.is_automatic},
+              {"auto_balance", make_auto_balance_json(view)},
               {"is_complete", !state.is_running && pending_count == 0 && moving_count == 0},
               {"bytes_per_second", state.bytes_per_second},
               {"pending_move_count", pending_count},
@@ -96,8 +101,12 @@ Result<Json> get_rebalance_status(ClusterView& view, const Arguments& /*argument
 }
 
 Result<Json> pause_rebalance(ClusterView& view, const Arguments& arguments) {
-  RebalanceState state = view.get_metadata().rebalance;
-  if (std::exchange(state.is_running, false)) view.change_metadata({.rebalance = state});
+  const RebalanceState& old_state = view.get_metadata().rebalance;
+  const RebalanceState state{
+      .bytes_per_second = old_state.bytes_per_second,
+      .is_auto_balance_paused = is_auto_balance_enabled(view.get_metadata())};
+  if (old_state.is_running || old_state.is_auto_balance_paused != state.is_auto_balance_paused)
+    view.change_metadata({.rebalance = state});
   return get_rebalance_status(view, arguments);
 }
 

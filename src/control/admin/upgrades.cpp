@@ -1,3 +1,4 @@
+#include "control/admin/balance_status.h"
 #include "control/admin/handlers.h"
 #include "control/policy/formats.h"
 #include "control/policy/permits.h"
@@ -242,6 +243,7 @@ Result<Json> finalize_upgrade(ClusterView& view, const Arguments& arguments) {
   }
   Json json = make_format_progress_json(view, version, TRY(finalize_format(view, version, topics)));
   json["has_started"] = has_started();
+  json["hints"] = list_balance_hints(view);
   return json;
 }
 

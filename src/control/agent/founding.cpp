@@ -1,5 +1,6 @@
 #include "control/agent/founding.h"
 
+#include "base/balance_settings.h"
 #include "base/log.h"
 #include "base/user_names.h"
 #include "control/admin/arguments.h"
@@ -193,6 +194,9 @@ Result<> Founding::prepare_snapshot() {
                              .format_version = version});
   if (has_feature(version, Feature::kAnonymousRestriction))
     TRY(store_cluster_setting(kAnonymousRestrictionSetting, "true",
+                              snapshot.topics.back().state.cluster_settings));
+  if (has_feature(version, Feature::kAutoBalance))
+    TRY(store_cluster_setting(kAutoBalanceSetting, "true",
                               snapshot.topics.back().state.cluster_settings));
   ClusterMetadata metadata;
   TRY(metadata.apply_delta(snapshot));

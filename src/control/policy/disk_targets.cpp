@@ -5,14 +5,23 @@ namespace {
 
 // The used fraction of a node's disks may differ from the mean by this much.
 constexpr double kUseTolerance = 0.04;
+constexpr double kAutomaticUseTolerance = 0.02;
+// A check tolerates this difference between the used fractions of two nodes.
+constexpr double kMaxUseGap = 0.08;
+// An automatic move leaves at most this fraction of that difference in the other direction.
+constexpr double kMaxOvershoot = 0.5;
 // With less of all disks in replicas, their use depends on other files, which no move evens out.
 constexpr double kMinStoredFraction = 0.05;
 // A node that is nearly full and has not reported its sizes keeps this fraction of its bytes.
 constexpr double kKeptFraction = 0.75;
+constexpr double kRoundingError = 1e-9;
 
 }  // namespace
 
-DiskTargets::DiskTargets(const Layout& layout) : layout_(layout) {
+DiskTargets::DiskTargets(const Layout& layout, BalancePass::Mode mode)
+    : layout_(layout), mode_(mode) {
+  const double tolerance =
+      mode == BalancePass::Mode::kManual ? kUseTolerance : kAutomaticUseTolerance;
   double total_size = 1;
   double used_size = 0;
   double stored_size = 0;
@@ -33,12 +42,12 @@ DiskTargets::DiskTargets(const Layout& layout) : layout_(layout) {
     }
     target.total_size = static_cast<double>(node.capacity.total_size);
     target.other_size = static_cast<double>(node.capacity.planned_used_size) - size;
-    target.max_size =
+    target.max_size = target.size_limit =
         target.total_size - static_cast<double>(node.capacity.reserved_size) - target.other_size;
     if (stored_size < kMinStoredFraction * total_size) continue;
     const double mean_size = (mean_use * target.total_size) - target.other_size;
-    target.max_size = std::min(target.max_size, mean_size + (kUseTolerance * target.total_size));
-    target.min_size = std::min(target.max_size, mean_size - (kUseTolerance * target.total_size));
+    target.max_size = std::min(target.max_size, mean_size + (tolerance * target.total_size));
+    target.min_size = std::min(target.max_size, mean_size - (tolerance * target.total_size));
   }
 }
 
@@ -56,6 +65,17 @@ double DiskTargets::get_gain(std::size_t source, std::size_t sink, double size) 
     return (old_excess - new_excess) * (old_excess + new_excess) / targets_[node].total_size;
   };
   return get_node_gain(source, -size) + get_node_gain(sink, size);
+}
+
+bool DiskTargets::is_worth_copy(std::size_t source, std::size_t sink, double size) const {
+  if (get_gain(source, sink, size) <= kRoundingError) return false;
+  if (mode_ == BalancePass::Mode::kManual ||
+      static_cast<double>(layout_.ring[source].stored_size) > targets_[source].size_limit)
+    return true;
+  const double gap = get_pressure(source).second - get_pressure(sink).second;
+  const double change = (size / targets_[source].total_size) + (size / targets_[sink].total_size);
+  return gap > (mode_ == BalancePass::Mode::kCheck ? kMaxUseGap : kAutomaticUseTolerance) &&
+         change <= (1 + kMaxOvershoot) * gap;
 }
 
 double DiskTargets::get_excess(std::size_t node, double added_size) const {

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "control/policy/balance_pass.h"
 #include "control/policy/layout.h"
 
 namespace vrlog::control {
@@ -10,7 +11,7 @@ namespace vrlog::control {
 // much fuller or emptier than the mean. Nodes are indexes into the ring, and sizes are in bytes.
 class DiskTargets {
  public:
-  explicit DiskTargets(const Layout& layout);
+  DiskTargets(const Layout& layout, BalancePass::Mode mode);
 
   // Returns how far node is above its range. It is negative for a node below its range.
   double get_excess(std::size_t node) const { return get_excess(node, 0); }
@@ -18,11 +19,16 @@ class DiskTargets {
   std::pair<double, double> get_pressure(std::size_t node) const;
   // Positive if a move of size bytes brings the two nodes closer to their ranges.
   double get_gain(std::size_t source, std::size_t sink, double size) const;
+  // Whether the nodes differ by enough that a move for the sake of their disks is worth its copy,
+  // and that no small change of sizes can cause the opposite move.
+  bool is_worth_copy(std::size_t source, std::size_t sink, double size) const;
 
  private:
   struct Target {
     double min_size = -HUGE_VAL;
     double max_size = HUGE_VAL;
+    // With more, the node is nearly full.
+    double size_limit = HUGE_VAL;
     // What the disks hold beside stored_size.
     double other_size = 0;
     double total_size = 1;
@@ -31,6 +37,7 @@ class DiskTargets {
   double get_excess(std::size_t node, double added_size) const;
 
   const Layout& layout_;
+  BalancePass::Mode mode_;
   std::vector<Target> targets_;
 };
 

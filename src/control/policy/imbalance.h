@@ -9,13 +9,12 @@
 
 namespace vrlog::control {
 
-// What a rebalance evens out. The first five copy replicas, and the others change only primaries.
+// What a rebalance evens out. The first four copy replicas, and the others change only primaries.
 enum class BalanceGoal : std::uint8_t {
   kRacks,
   kDisks,
   kReplicas,
   kTopicReplicas,
-  kSizes,
   kTraffic,
   kPrimaries,
   kTopicPrimaries,
@@ -32,6 +31,8 @@ struct BalanceObservation {
   std::map<BalanceGoal, MonotonicTime> start_times;
   // Absent until the first check after a rebalance or a blocker.
   std::optional<MonotonicTime> check_time;
+  // ClusterView::pending_moves come from a check, and do not outlast their rebalance.
+  bool has_pending_moves = false;
 };
 
 }  // namespace vrlog::control

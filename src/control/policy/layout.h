@@ -38,6 +38,10 @@ class Layout {
     const Assignment* assignment = nullptr;
     // May name nodes that are not in the ring.
     std::vector<NodeId> targets;
+    // See measure_traffic.
+    double traffic = 0;
+    // The balancers keep its targets, and their order.
+    bool is_fixed = false;
 
     bool needs_copy(NodeId node) const {
       return assignment == nullptr || !assignment->includes_node(node);

@@ -85,7 +85,8 @@ void add_groups(Layout& layout, GroupId first_group, std::uint32_t partition_cou
     layout.groups.push_back({.id = group});
     layout.set_targets(layout.groups.size() - 1, std::move(targets));
   }
-  balance_primaries(layout, first_group_index);
+  BalancePass pass;
+  balance_primaries(layout, first_group_index, pass);
 }
 
 // Returns 0 if replicas and primaries are both within one of even.

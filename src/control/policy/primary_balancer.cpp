@@ -1,14 +1,22 @@
 #include "control/policy/primary_balancer.h"
 
+#include "control/policy/traffic_balancer.h"
+
 namespace vrlog::control {
 namespace {
+
+// Returns by how much more than 1 a check lets two counts of about count primaries differ.
+std::size_t get_count_tolerance(const BalancePass& pass, std::size_t count) {
+  return pass.is_check() ? std::max<std::size_t>(1, count / 3) : 0;
+}
 
 // Shifts primaries along chains of groups, from a node with many to one with few. When no such
 // chain is left, no other choice of primaries is more even.
 class PrimaryBalancer {
  public:
-  PrimaryBalancer(Layout& layout, std::size_t first_group_index)
+  PrimaryBalancer(Layout& layout, std::size_t first_group_index, BalancePass& pass)
       : layout_(layout),
+        pass_(pass),
         first_group_index_(first_group_index),
         weight_(first_group_index + 1),
         loads_(layout.ring.size()),
@@ -20,13 +28,19 @@ class PrimaryBalancer {
         loads_[*node] += index < first_group_index_ ? 1 : weight_;
       }
     }
-    while (const std::optional<std::size_t> source = find_busiest_node()) shift_primary(*source);
+    while (pass_.has_goal(BalanceGoal::kPrimaries)) {
+      const std::optional<std::size_t> source = find_busiest_node();
+      if (!source) break;
+      shift_primary(*source);
+    }
   }
 
  private:
   struct Step {
     std::size_t previous_node = 0;
     std::size_t group_index = 0;
+    // Of that group.
+    double traffic = 0;
   };
 
   std::optional<std::size_t> find_busiest_node() const {
@@ -42,16 +56,24 @@ class PrimaryBalancer {
   void shift_primary(std::size_t source) {
     absl::flat_hash_map<std::size_t, Step> steps{{source, {}}};
     std::vector<std::size_t> queue{source};
+    const std::uint64_t tolerance = weight_ + get_count_tolerance(pass_, loads_[source]);
     for (std::size_t position = 0; position < queue.size(); ++position) {
       const Layout::Node& node = layout_.ring[queue[position]];
+      const double gained_traffic = steps.at(queue[position]).traffic;
       for (const std::size_t group_index : node.groups) {
-        const std::vector<NodeId>& targets = layout_.groups[group_index].targets;
-        if (group_index < first_group_index_ || targets.front() != node.id) continue;
-        for (const NodeId target : targets) {
+        const Layout::Group& group = layout_.groups[group_index];
+        if (group_index < first_group_index_ || group.targets.front() != node.id ||
+            group.is_fixed ||
+            !traffic_.can_add_traffic(queue[position], gained_traffic - group.traffic))
+          continue;
+        for (const NodeId target : group.targets) {
           const std::optional<std::size_t> next = layout_.find_ring_index(target);
           if (!next || is_settled_[*next]) continue;
-          if (!steps.try_emplace(*next, Step{queue[position], group_index}).second) continue;
-          if (loads_[*next] + weight_ < loads_[source]) {
+          const bool is_sink = loads_[*next] + tolerance < loads_[source];
+          if ((is_sink && !traffic_.can_add_traffic(*next, group.traffic)) ||
+              !steps.try_emplace(*next, Step{queue[position], group_index, group.traffic}).second)
+            continue;
+          if (is_sink) {
             apply_steps(steps, source, *next);
             return;
           }
@@ -64,15 +86,18 @@ class PrimaryBalancer {
 
   void apply_steps(const absl::flat_hash_map<std::size_t, Step>& steps, std::size_t source,
                    std::size_t sink) {
+    const BalancePass::Change change{steps.at(sink).group_index, layout_.ring[source].id,
+                                     layout_.ring[sink].id};
+    if (!pass_.accept_change(BalanceGoal::kPrimaries, change)) return;
     loads_[source] -= weight_;
     loads_[sink] += weight_;
-    for (std::size_t node = sink; node != source; node = steps.at(node).previous_node) {
-      std::vector<NodeId>& targets = layout_.groups[steps.at(node).group_index].targets;
-      std::iter_swap(targets.begin(), std::ranges::find(targets, layout_.ring[node].id));
-    }
+    for (std::size_t node = sink; node != source; node = steps.at(node).previous_node)
+      traffic_.set_primary(layout_.groups[steps.at(node).group_index], layout_.ring[node].id);
   }
 
   Layout& layout_;
+  BalancePass& pass_;
+  TrafficLoads traffic_{layout_};
   std::size_t first_group_index_;
   // One primary that may be shifted outweighs all of those that may not.
   std::uint64_t weight_;
@@ -83,7 +108,7 @@ class PrimaryBalancer {
 // Lets two nodes exchange their roles in two groups of different topics.
 class TopicSpreader {
  public:
-  explicit TopicSpreader(Layout& layout) : layout_(layout) {
+  TopicSpreader(Layout& layout, BalancePass& pass) : layout_(layout), pass_(pass) {
     for (const Layout::Group& group : layout.groups)
       ++primary_counts_[{group.id.topic, group.targets.front()}];
   }
@@ -92,6 +117,7 @@ class TopicSpreader {
   bool spread_primaries() {
     bool has_changed = false;
     for (Layout::Group& group : layout_.groups) {
+      if (group.is_fixed || !pass_.has_goal(BalanceGoal::kTopicPrimaries)) continue;
       for (std::size_t slot = 1; slot < group.targets.size(); ++slot)
         has_changed |= exchange_primaries(group, group.targets[slot]);
     }
@@ -109,12 +135,21 @@ class TopicSpreader {
     const NodeId source = group.targets.front();
     const int gain = get_gain(group, sink);
     const std::optional<std::size_t> sink_index = layout_.find_ring_index(sink);
-    if (gain <= 0 || !sink_index || !layout_.find_ring_index(source)) return false;
+    const std::optional<std::size_t> source_index = layout_.find_ring_index(source);
+    if (!sink_index || !source_index ||
+        std::cmp_less_equal(gain,
+                            get_count_tolerance(pass_, primary_counts_[{group.id.topic, source}])))
+      return false;
     for (const std::size_t index : layout_.ring[*sink_index].groups) {
       Layout::Group& other = layout_.groups[index];
-      if (other.targets.front() != sink || other.id.topic == group.id.topic ||
-          std::ranges::count(other.targets, source) == 0 || gain + get_gain(other, source) <= 0)
+      if (other.targets.front() != sink || other.id.topic == group.id.topic || other.is_fixed ||
+          std::ranges::count(other.targets, source) == 0 || gain + get_gain(other, source) <= 0 ||
+          !traffic_.can_add_traffic(*sink_index, group.traffic - other.traffic) ||
+          !traffic_.can_add_traffic(*source_index, other.traffic - group.traffic))
         continue;
+      const auto group_index = static_cast<std::size_t>(&group - layout_.groups.data());
+      if (!pass_.accept_change(BalanceGoal::kTopicPrimaries, {group_index, source, sink}))
+        return false;
       set_primary(group, sink);
       set_primary(other, source);
       return true;
@@ -125,22 +160,24 @@ class TopicSpreader {
   void set_primary(Layout::Group& group, NodeId node) {
     --primary_counts_[{group.id.topic, group.targets.front()}];
     ++primary_counts_[{group.id.topic, node}];
-    std::iter_swap(group.targets.begin(), std::ranges::find(group.targets, node));
+    traffic_.set_primary(group, node);
   }
 
   Layout& layout_;
+  BalancePass& pass_;
+  TrafficLoads traffic_{layout_};
   absl::flat_hash_map<std::pair<TopicId, NodeId>, int> primary_counts_;
 };
 
 }  // namespace
 
-void balance_primaries(Layout& layout, std::size_t first_group_index) {
-  PrimaryBalancer(layout, first_group_index).balance_primaries();
+void balance_primaries(Layout& layout, std::size_t first_group_index, BalancePass& pass) {
+  PrimaryBalancer(layout, first_group_index, pass).balance_primaries();
 }
 
 // Each exchange lowers the sum of the squared counts, so the loop ends.
-void spread_topic_primaries(Layout& layout) {
-  for (TopicSpreader spreader(layout); spreader.spread_primaries();) {
+void spread_topic_primaries(Layout& layout, BalancePass& pass) {
+  for (TopicSpreader spreader(layout, pass); spreader.spread_primaries();) {
   }
 }
 

@@ -1,9 +1,11 @@
 #include "control/policy/rebalance.h"
 
 #include "base/log.h"
+#include "control/policy/balance_blocker.h"
 #include "control/policy/permits.h"
 #include "control/policy/primary_balancer.h"
 #include "control/policy/replica_balancer.h"
+#include "control/policy/traffic_balancer.h"
 
 namespace vrlog::control {
 namespace {
@@ -36,6 +38,7 @@ class MoveScheduler {
     };
     return assignment == nullptr || assignment->is_sealed ||
            assignment->target_nodes != move.old_targets ||
+           (assignment->is_pinned && metadata_.rebalance.is_automatic) ||
            std::ranges::any_of(list_added_nodes(move), is_retired);
   }
 
@@ -46,6 +49,10 @@ class MoveScheduler {
     };
     if (metadata_.find_assignment(move.group)->is_moving() ||
         std::ranges::any_of(added_nodes, is_busy) || !find_move_blocker(view_, move).empty())
+      return Admission::kWait;
+    const NodeId primary = move.new_targets.front();
+    const bool is_paced = metadata_.rebalance.is_automatic && primary != move.old_targets.front();
+    if (is_paced && gained_primary_counts_[primary] >= view_.options.max_moves_per_node)
       return Admission::kWait;
     const ReplicaDemand demand = estimate_demand(view_, move.group);
     for (const NodeId node : added_nodes) {
@@ -58,6 +65,7 @@ class MoveScheduler {
       ++learner_counts_[node];
       capacities_[node].add_copies(demand);
     }
+    if (is_paced) ++gained_primary_counts_[primary];
     return Admission::kStart;
   }
 
@@ -69,24 +77,33 @@ class MoveScheduler {
   const ClusterView& view_;
   const ClusterMetadata& metadata_ = view_.get_metadata();
   std::map<NodeId, std::uint32_t> learner_counts_;
+  std::map<NodeId, std::uint32_t> gained_primary_counts_;
   std::map<NodeId, NodeCapacity> capacities_;
 };
 
 }  // namespace
 
+std::vector<Move> balance_layout(const ClusterView& view, Layout& layout, BalancePass& pass) {
+  balance_replicas(layout, list_dedicated_nodes(view.get_metadata()), pass);
+  balance_traffic(layout, pass);
+  balance_primaries(layout, 0, pass);
+  spread_topic_primaries(layout, pass);
+  std::vector<Move> moves;
+  for (const Layout::Group& group : layout.groups) {
+    if (group.targets != group.assignment->target_nodes)
+      moves.push_back(
+          {group.id, group.assignment->target_nodes, group.targets, /*is_pinned=*/false});
+  }
+  return moves;
+}
+
 std::vector<Move> plan_rebalance(const ClusterView& view) {
   std::vector<Move> moves;
   for (const TopicId topic : {kConsumerGroupTopic, kFirstUserTopic}) {
     Layout layout(view, topic);
-    balance_replicas(layout, list_dedicated_nodes(view.get_metadata()));
-    balance_primaries(layout, 0);
-    spread_topic_primaries(layout);
-    for (Layout::Group& group : layout.groups) {
-      const std::vector<NodeId>& old_targets =
-          view.get_metadata().find_assignment(group.id)->target_nodes;
-      if (group.targets != old_targets)
-        moves.push_back({group.id, old_targets, std::move(group.targets)});
-    }
+    measure_traffic(view, layout);
+    BalancePass pass;
+    std::ranges::move(balance_layout(view, layout, pass), std::back_inserter(moves));
   }
   return moves;
 }
@@ -103,10 +120,18 @@ bool has_rebalance(const ClusterMetadata& metadata) {
 
 RebalanceStep plan_rebalance_step(const ClusterView& view) {
   if (!has_rebalance(view.get_metadata())) return {.pending_moves = view.pending_moves};
+  if (view.get_metadata().rebalance.is_automatic) {
+    // A plan that is made now would count the copies in flight twice.
+    if (!view.balance.has_pending_moves) return {.stop_reason = "the control primary has changed"};
+    if (std::string blocker = find_balance_blocker(view); !blocker.empty())
+      return {.stop_reason = std::move(blocker)};
+  }
   MoveScheduler scheduler(view);
   // After a pause, the limit stays until the moves that had started are finished.
-  if (!view.get_metadata().rebalance.is_running)
-    return {.pending_moves = view.pending_moves, .is_finished = !scheduler.has_learners()};
+  if (!view.get_metadata().rebalance.is_running) {
+    return {.pending_moves = view.balance.has_pending_moves ? nullptr : view.pending_moves,
+            .is_finished = !scheduler.has_learners()};
+  }
   std::vector<Move> pending_moves = view.pending_moves ? *view.pending_moves : plan_rebalance(view);
   RebalanceStep step;
   std::erase_if(pending_moves, [&](const Move& move) {
@@ -125,9 +150,17 @@ RebalanceStep plan_rebalance_step(const ClusterView& view) {
 void apply_rebalance_step(ClusterView& view, const RebalanceStep& step) {
   view.pending_moves = step.pending_moves;
   view.change_targets(step.moves);
-  if (!step.is_finished) return;
-  if (view.get_metadata().rebalance.is_running) log_info("event=rebalance_finished");
-  view.change_metadata({.rebalance = RebalanceState{}});
+  if (!step.is_finished && step.stop_reason.empty()) return;
+  const RebalanceState state = view.get_metadata().rebalance;
+  if (!step.is_finished) {
+    log_info("event=automatic_rebalance_stopped reason={:?}", step.stop_reason);
+  } else if (state.is_running) {
+    log_info("event=rebalance_finished");
+  }
+  view.balance = {};
+  view.change_metadata({.rebalance = RebalanceState{
+                            .bytes_per_second = step.is_finished ? 0 : state.bytes_per_second,
+                            .is_auto_balance_paused = state.is_auto_balance_paused}});
 }
 
 }  // namespace vrlog::control

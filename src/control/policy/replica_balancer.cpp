@@ -17,6 +17,8 @@ constexpr std::size_t kMaxPartnerCount = 32;
 constexpr std::size_t kMaxSmallRingSize = 24;
 // A move for one goal can open another for an earlier goal.
 constexpr int kMaxRoundCount = 4;
+// A check tolerates this difference of two nodes' replica counts, as a fraction of the mean.
+constexpr double kCheckCountTolerance = 0.3;
 constexpr double kRoundingError = 1e-9;
 
 // Returns the load of a node halfway between replica_count and one replica more.
@@ -33,7 +35,8 @@ double get_count_gain(std::size_t source_count, double source_weight, std::size_
 // Its parameters name nodes by their indexes into the ring, unless they have the type NodeId.
 class ReplicaBalancer {
  public:
-  explicit ReplicaBalancer(Layout& layout) : layout_(layout), disks_(layout) {
+  ReplicaBalancer(Layout& layout, BalancePass& pass)
+      : layout_(layout), pass_(pass), disks_(layout, pass.mode) {
     for (std::size_t node = 0; node < layout.ring.size(); ++node) {
       mean_count_ += static_cast<double>(count_replicas(node)) / layout.ring.size();
       mean_size_ += get_node_size(node) / layout.ring.size();
@@ -42,10 +45,18 @@ class ReplicaBalancer {
 
   std::size_t get_move_count() const { return move_count_; }
 
+  // Returns whether the pass has goal. The following moves are for it.
+  bool select_goal(BalanceGoal goal) {
+    goal_ = goal;
+    return has_goal();
+  }
+
   // node is not in the ring.
   void vacate_node(NodeId node) {
-    for (std::size_t index = 0; index < layout_.groups.size(); ++index) {
-      if (std::ranges::count(layout_.groups[index].targets, node) == 0) continue;
+    for (std::size_t index = 0; index < layout_.groups.size() && has_goal(); ++index) {
+      if (layout_.groups[index].is_fixed ||
+          std::ranges::count(layout_.groups[index].targets, node) == 0)
+        continue;
       std::vector<NodeId> remaining = layout_.groups[index].targets;
       std::erase(remaining, node);
       const std::optional<NodeId> sink = layout_.choose_additional_node(index, remaining);
@@ -54,8 +65,9 @@ class ReplicaBalancer {
   }
 
   void restore_rack_diversity() {
-    for (std::size_t index = 0; index < layout_.groups.size(); ++index) {
+    for (std::size_t index = 0; index < layout_.groups.size() && has_goal(); ++index) {
       const std::vector<NodeId>& targets = layout_.groups[index].targets;
+      if (layout_.groups[index].is_fixed) continue;
       for (std::size_t slot = targets.size(); slot-- > 0;) {
         const NodeId source = targets[slot];
         if (layout_.count_in_rack(targets, layout_.get_rack_index(source)) < 2) continue;
@@ -70,7 +82,7 @@ class ReplicaBalancer {
   // replica, a new node would have three peers for each, and the heartbeats of all nodes would
   // triple.
   void fill_from_neighbours() {
-    if (layout_.ring.size() <= kMaxSmallRingSize) return;
+    if (layout_.ring.size() <= kMaxSmallRingSize || pass_.is_check()) return;
     const std::vector<std::size_t> quotas = compute_quotas();
     std::set<std::size_t> sources;
     for (std::size_t node = 0; node < quotas.size(); ++node) {
@@ -101,9 +113,10 @@ class ReplicaBalancer {
       sinks.insert(get_load(node, 0));
     };
     for (std::size_t node = 0; node < layout_.ring.size(); ++node) insert_node(node);
-    while (!sinks.empty()) {
+    while (!sinks.empty() && has_goal()) {
       const Load sink = sinks.extract(sinks.begin()).value();
-      for (auto next = sources.rbegin(); next->count > sink.count + kRoundingError; ++next) {
+      const double min_count = sink.count + get_count_tolerance(sink.node) + kRoundingError;
+      for (auto next = sources.rbegin(); next->count > min_count; ++next) {
         const std::size_t source = next->node;
         const std::optional<std::size_t> group = choose_group_for_count(source, sink.node);
         if (!group) continue;
@@ -125,7 +138,7 @@ class ReplicaBalancer {
       return std::pair(disks_.get_pressure(node), node);
     };
     for (std::size_t node = 0; node < layout_.ring.size(); ++node) nodes.insert(get_key(node));
-    while (!nodes.empty()) {
+    while (!nodes.empty() && has_goal()) {
       const std::size_t source = nodes.extract(std::prev(nodes.end())).value().second;
       std::size_t partner_count = 0;
       for (auto next = nodes.begin(); next != nodes.end() && partner_count < kMaxPartnerCount;
@@ -136,7 +149,7 @@ class ReplicaBalancer {
         ++partner_count;
         const std::optional<std::size_t> group =
             choose_group(source, sink, size, [&](std::size_t candidate) {
-              return disks_.get_gain(source, sink, get_group_size(candidate)) > kRoundingError;
+              return disks_.is_worth_copy(source, sink, get_group_size(candidate));
             });
         if (!group) continue;
         nodes.erase(next);
@@ -155,7 +168,9 @@ class ReplicaBalancer {
         if (count > 1) crowded_nodes[topic].insert(node);
       }
     }
-    for (const auto& [topic, sources] : crowded_nodes) spread_topic(topic, sources);
+    for (const auto& [topic, sources] : crowded_nodes) {
+      if (has_goal()) spread_topic(topic, sources);
+    }
   }
 
   // Exchanges a large replica for a small one, which keeps the counts.
@@ -190,6 +205,14 @@ class ReplicaBalancer {
 
     auto operator<=>(const Load&) const = default;
   };
+
+  // It becomes false when a check has found its example.
+  bool has_goal() const { return pass_.has_goal(goal_); }
+
+  double get_count_tolerance(std::size_t sink) const {
+    if (!pass_.is_check() || count_replicas(sink) == 0) return 0;
+    return std::max(1.0, kCheckCountTolerance * mean_count_);
+  }
 
   std::size_t count_replicas(std::size_t node) const { return layout_.ring[node].groups.size(); }
   double get_weight(std::size_t node) const { return layout_.ring[node].weight; }
@@ -258,7 +281,8 @@ class ReplicaBalancer {
 
   bool can_move(std::size_t group, std::size_t source, std::size_t sink) const {
     const NodeId sink_id = layout_.ring[sink].id;
-    return std::ranges::count(layout_.groups[group].targets, sink_id) == 0 &&
+    return !layout_.groups[group].is_fixed &&
+           std::ranges::count(layout_.groups[group].targets, sink_id) == 0 &&
            layout_.can_store(group, layout_.ring[sink]) &&
            get_diversity_gain(group, layout_.ring[source].id, sink_id) >= 0;
   }
@@ -310,8 +334,10 @@ class ReplicaBalancer {
           static_cast<double>(layout_.ring[node].count_replicas(topic)) / layout_.ring.size();
     }
     // An exchange copies two replicas, so it must remove more than the least possible unevenness.
-    const double min_gain = std::max(1.0, mean_count / 10) + kRoundingError;
-    while (!sources.empty()) {
+    const double min_gain =
+        (pass_.is_check() ? std::max(2.0, mean_count / 2) : std::max(1.0, mean_count / 10)) +
+        kRoundingError;
+    while (!sources.empty() && has_goal()) {
       const std::size_t source = *std::ranges::max_element(sources, {}, get_key);
       const auto source_key = get_key(source);
       sources.erase(source);
@@ -379,6 +405,7 @@ class ReplicaBalancer {
   }
 
   void move_replica(std::size_t group, NodeId source, NodeId sink) {
+    if (!pass_.accept_change(goal_, {group, source, sink})) return;
     std::vector<NodeId> targets = layout_.groups[group].targets;
     std::ranges::replace(targets, source, sink);
     layout_.set_targets(group, std::move(targets));
@@ -386,6 +413,8 @@ class ReplicaBalancer {
   }
 
   Layout& layout_;
+  BalancePass& pass_;
+  BalanceGoal goal_ = BalanceGoal::kRacks;
   DiskTargets disks_;
   double mean_count_ = 0;
   double mean_size_ = 0;
@@ -394,17 +423,20 @@ class ReplicaBalancer {
 
 }  // namespace
 
-void balance_replicas(Layout& layout, const std::vector<NodeId>& vacated_nodes) {
-  ReplicaBalancer balancer(layout);
-  for (const NodeId node : vacated_nodes) balancer.vacate_node(node);
-  balancer.restore_rack_diversity();
-  balancer.fill_from_neighbours();
+void balance_replicas(Layout& layout, const std::vector<NodeId>& vacated_nodes, BalancePass& pass) {
+  ReplicaBalancer balancer(layout, pass);
+  if (balancer.select_goal(BalanceGoal::kRacks)) {
+    for (const NodeId node : vacated_nodes) balancer.vacate_node(node);
+    balancer.restore_rack_diversity();
+  }
+  if (balancer.select_goal(BalanceGoal::kReplicas)) balancer.fill_from_neighbours();
   for (int round = 0; round < kMaxRoundCount; ++round) {
     const std::size_t previous_count = balancer.get_move_count();
-    balancer.balance_counts();
-    balancer.balance_disks();
-    balancer.spread_topics();
-    balancer.balance_sizes();
+    if (balancer.select_goal(BalanceGoal::kReplicas)) balancer.balance_counts();
+    if (balancer.select_goal(BalanceGoal::kDisks)) balancer.balance_disks();
+    if (balancer.select_goal(BalanceGoal::kTopicReplicas)) balancer.spread_topics();
+    // Bytes that do not show in the use of the disks are no reason for an automatic move.
+    if (pass.is_manual()) balancer.balance_sizes();
     if (balancer.get_move_count() == previous_count) break;
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "control/policy/balance_pass.h"
 #include "control/policy/layout.h"
 
 namespace vrlog::control {
@@ -9,6 +10,6 @@ namespace vrlog::control {
 // mean, and the replica counts, each topic's replicas and the bytes follow the nodes' weights.
 // No node receives more than it has space for before any replica leaves it, so the moves can run
 // in any order.
-void balance_replicas(Layout& layout, const std::vector<NodeId>& vacated_nodes);
+void balance_replicas(Layout& layout, const std::vector<NodeId>& vacated_nodes, BalancePass& pass);
 
 }  // namespace vrlog::control

@@ -1,5 +1,7 @@
 #include "control/primary/placement_planner.h"
 
+#include "control/policy/auto_balance.h"
+#include "control/policy/balance_blocker.h"
 #include "control/policy/rebalance.h"
 #include "control/policy/repair.h"
 #include "control/policy/repair_plan.h"
@@ -52,8 +54,11 @@ void PlacementPlanner::handle_tick() {
   prepare_repairs(view_);
   if (has_rebalance(view_.get_metadata())) return submit_plan();
   worker_.submit_job_without_groups([this](const ClusterView& copy) -> Task {
-    return [this, has_work = may_need_repairs(copy, list_evicted_nodes(copy))] {
-      if (has_work) return submit_plan();
+    return [this, is_blocked = !find_balance_blocker(copy).empty(),
+            has_repairs = may_need_repairs(copy, list_evicted_nodes(copy))] {
+      if (is_blocked) discard_imbalances(view_);
+      if (!is_blocked && is_balance_check_due(view_)) submit_balance_check();
+      if (has_repairs) return submit_plan();
       view_.repair_shortfall = {};
       finish_round(kRepairInterval);
     };
@@ -68,9 +73,10 @@ void PlacementPlanner::submit_plan() {
     if (repairs.moves.empty()) step = plan_rebalance_step(copy);
     return [this, &copy, shortfall = sum_shortfall(copy, repairs.unplaced_groups),
             moves = std::move(repairs.moves), step = std::move(step)]() mutable {
-      finish_round(step && step->pending_moves && has_rebalance(copy.get_metadata())
-                       ? Duration{}
-                       : kRepairInterval);
+      const ClusterMetadata& metadata = copy.get_metadata();
+      const bool is_urgent = step && step->pending_moves && has_rebalance(metadata) &&
+                             !metadata.rebalance.is_automatic;
+      finish_round(is_urgent ? Duration{} : kRepairInterval);
       if (!can_change_view_()) return;
       view_.repair_shortfall = shortfall;
       apply_repairs(copy, view_, std::move(moves));
@@ -78,6 +84,21 @@ void PlacementPlanner::submit_plan() {
         remove_outdated_moves(copy, view_, step->moves);
         apply_rebalance_step(view_, *step);
       }
+      on_view_changed_();
+    };
+  });
+}
+
+void PlacementPlanner::submit_balance_check() {
+  if (std::exchange(is_checking_balance_, true)) return;
+  balance_worker_.submit_job([this](const ClusterView& copy) -> Task {
+    return [this, &copy, check = check_balance(copy)]() mutable {
+      is_checking_balance_ = false;
+      // A blocker or a rebalance since the copy has reset start_times.
+      if (!can_change_view_() || !is_rebalance_current(copy, view_) ||
+          copy.balance.start_times != view_.balance.start_times)
+        return;
+      apply_balance_check(view_, std::move(check));
       on_view_changed_();
     };
   });

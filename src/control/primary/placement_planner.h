@@ -5,7 +5,8 @@
 namespace vrlog::control {
 
 // Plans the repairs and the steps of a rebalance off the event loop, one round at a time, and
-// applies the moves whose inputs have not changed meanwhile.
+// applies the moves whose inputs have not changed meanwhile. It also runs the checks of automatic
+// balancing.
 class PlacementPlanner {
  public:
   // A plan is applied only if can_change_view returns true, and on_view_changed follows it.
@@ -21,6 +22,7 @@ class PlacementPlanner {
 
  private:
   void submit_plan();
+  void submit_balance_check();
   void finish_round(Duration min_delay);
 
   io::EventLoop& loop_;
@@ -28,6 +30,9 @@ class PlacementPlanner {
   Function<bool()> can_change_view_;
   Function<void()> on_view_changed_;
   ViewWorker worker_{loop_, view_};
+  // A check of a large cluster must not delay a repair.
+  ViewWorker balance_worker_{loop_, view_};
+  bool is_checking_balance_ = false;
   // Set while a round is running.
   std::optional<MonotonicTime> start_time_;
   MonotonicTime next_start_time_ = MonotonicTime::min();

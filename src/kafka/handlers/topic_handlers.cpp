@@ -4,6 +4,7 @@
 #include <deque>
 #include <set>
 
+#include "base/balance_settings.h"
 #include "base/topic_name.h"
 #include "base/user_names.h"
 #include "kafka/handlers/change_log.h"
@@ -180,6 +181,9 @@ ChangePlan plan_reset(const Call& call, std::int8_t resource_type, const std::st
   for (const TopicSetting& setting : settings) change.settings[setting.name] = std::nullopt;
   // A request that was written for Kafka omits this key, and must not open restricted resources.
   change.settings.erase(kAnonymousRestrictionSetting);
+  // Nor may it disable automatic balancing.
+  std::erase_if(change.settings,
+                [](const auto& setting) { return is_auto_balance_setting(setting.first); });
   return change;
 }
 

@@ -19,6 +19,9 @@ class LoadSurvey {
   // See control::AgentHost::report_load.
   void report_load(const std::vector<NodeId>& nodes, Function<void(std::string)> on_done);
   void collect_usage(Function<void(NodeUsage)> on_done);
+  const control::TrafficReport& get_primary_traffic() const {
+    return traffic_.get_primary_traffic();
+  }
 
  private:
   struct PartialReport : LoadReport {
@@ -45,7 +48,7 @@ class LoadSurvey {
   const ClusterView& view_ = shards_.shards.front()->get_view();
   std::unique_ptr<io::DiskQueue> queue_ =
       shards_.loop.create_disk_queue(io::DiskPriority::kSnapshot);
-  TrafficSampler traffic_{shards_};
+  TrafficSampler traffic_{options_.node_id, shards_};
   LagMeter lags_{options_.node_id, shards_};
   // Concurrent callers share one survey, and later ones reuse its result for a second.
   std::vector<Task> callers_;

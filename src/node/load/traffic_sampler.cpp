@@ -1,5 +1,6 @@
 #include "node/load/traffic_sampler.h"
 
+#include "control/cluster_settings.h"
 #include "node/replica_scan.h"
 
 namespace vrlog::node {
@@ -35,7 +36,7 @@ auto select_busiest(const absl::flat_hash_map<Key, kafka::Traffic>& traffic) {
 
 }  // namespace
 
-TrafficSampler::TrafficSampler(const ShardSet& shards) : shards_(shards) {
+TrafficSampler::TrafficSampler(NodeId node, const ShardSet& shards) : node_(node), shards_(shards) {
   timer_->start_timer(kInterval);
 }
 
@@ -46,6 +47,7 @@ void TrafficSampler::take_samples() {
                       sample_duration_ = now - std::exchange(sample_time_, now);
                       samples_ = std::move(samples);
                       update_topic_totals();
+                      update_primary_traffic();
                       timer_->start_timer(kInterval);
                     });
 }
@@ -59,6 +61,24 @@ void TrafficSampler::update_topic_totals() {
       (has_entry ? topic_totals_[partition.topic] : other_total_) += traffic;
     }
   }
+}
+
+void TrafficSampler::update_primary_traffic() {
+  const ClusterView& view = shards_.shards.front()->get_view();
+  if (!has_feature(view.metadata->formats.level, Feature::kAutoBalance)) return;
+  // A burst that is much shorter than the delay must not look like a lasting imbalance.
+  average_.start_sample(sample_duration_, control::get_auto_balance_delay(*view.metadata) / 5);
+  for (const kafka::TrafficSample& sample : samples_) {
+    for (const auto& [group, traffic] : sample.partitions) {
+      // What a backup serves to the consumers of its rack does not follow the primary.
+      const control::LeaderInfo* leader =
+          traffic.fetched_bytes > 0 ? view.find_leader(group) : nullptr;
+      average_.add_bytes(group, leader != nullptr && leader->leader == node_
+                                    ? traffic.get_total_bytes()
+                                    : traffic.appended_bytes);
+    }
+  }
+  primary_traffic_ = average_.make_report();
 }
 
 const std::string* TrafficSampler::find_topic_name(TopicId topic) const {
