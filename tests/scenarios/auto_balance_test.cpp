@@ -63,7 +63,7 @@ TEST(AutomaticBalancing, SpreadsTheBusyPrimariesOfOneNode) {
         std::set<Json> leaders;
         const std::vector<Json> all_leaders = list_partition_fields(cluster, "leader");
         for (const int partition : busy_partitions) {
-          cluster.try_large_append(partition);
+          for (int count = 0; count < 10; ++count) cluster.try_large_append(partition);
           if (!all_leaders[partition].is_null()) leaders.insert(all_leaders[partition]);
         }
         return leaders.size() == 3;

@@ -137,4 +137,10 @@ void Cluster::poll_admin_call(const std::string& operation, const nlohmann::json
   });
 }
 
+void Cluster::request_auto_balance() {
+  post_admin_call("cluster.alter",
+                  {{"config", {{"auto.balance.enable", true}, {"auto.balance.delay.ms", "1s"}}}});
+  post_admin_call("partition.unpin", {{"topic", kTopicName}});
+}
+
 }  // namespace vrlog::simulation

@@ -32,6 +32,8 @@ class Cluster {
                          absl::FunctionRef<bool(const Result<nlohmann::json>&)> is_done);
   // Repeats an operation until it is complete on every node.
   void poll_admin_call(const std::string& operation, const nlohmann::json& arguments);
+  // Asks for automatic balancing with the shortest delay. An older format refuses that.
+  void request_auto_balance();
   // Calls trigger soon after each of the next count batches of durable records, with their node.
   void watch_record_writes(std::uint32_t count, std::function<void(SimulatedNode&)> trigger);
 

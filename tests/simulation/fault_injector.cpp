@@ -402,6 +402,7 @@ void FaultInjector::add_admin_operations() {
   add_fault("rebalance", 1, [this](SimulatedNode&) {
     cluster_.post_admin_call("rebalance.start", json::object());
   });
+  add_fault("auto_balance", 2, [this](SimulatedNode&) { cluster_.request_auto_balance(); });
   add_fault("replica_count", 3, [this](SimulatedNode&) {
     replica_count_ = choose_member_count();
     may_have_sole_replica_ |= replica_count_ == 1;

@@ -22,7 +22,13 @@ class SmallDisks {
     world_.run_for(kFillBatchCount * plan_.append_interval);
     plan_.random_padding_size = 0;
     world_.run_for(plan_.node.segments.write_interval + 3s);
+    const bool is_balanced_automatically = random_.generate_bool();
+    if (is_balanced_automatically) cluster_.poll_admin_call("upgrade.finalize", json::object());
     limit_disks();
+    if (is_balanced_automatically) {
+      cluster_.request_auto_balance();
+      watch_disks(random_.generate_duration({}, 5s));
+    }
     for (std::uint32_t index = 0; index < plan_.fault_count; ++index) {
       start_step();
       watch_disks(random_.generate_duration({}, 3s));

@@ -10,6 +10,8 @@ constexpr double kAutomaticUseTolerance = 0.02;
 constexpr double kMaxUseGap = 0.08;
 // An automatic move leaves at most this fraction of that difference in the other direction.
 constexpr double kMaxOvershoot = 0.5;
+// A replica of at most this fraction of a node's disks does not affect their balance.
+constexpr double kNegligibleFraction = 0.001;
 // With less of all disks in replicas, their use depends on other files, which no move evens out.
 constexpr double kMinStoredFraction = 0.05;
 // A node that is nearly full and has not reported its sizes keeps this fraction of its bytes.
@@ -72,10 +74,24 @@ bool DiskTargets::is_worth_copy(std::size_t source, std::size_t sink, double siz
   if (mode_ == BalancePass::Mode::kManual ||
       static_cast<double>(layout_.ring[source].stored_size) > targets_[source].size_limit)
     return true;
-  const double gap = get_pressure(source).second - get_pressure(sink).second;
-  const double change = (size / targets_[source].total_size) + (size / targets_[sink].total_size);
+  const double gap = get_use_gap(source, sink, 0);
   return gap > (mode_ == BalancePass::Mode::kCheck ? kMaxUseGap : kAutomaticUseTolerance) &&
-         change <= (1 + kMaxOvershoot) * gap;
+         get_use_gap(source, sink, size) >= -kMaxOvershoot * gap;
+}
+
+bool DiskTargets::allows_count_move(std::size_t source, std::size_t sink, double size) const {
+  if (get_gain(source, sink, size) < 0) return false;
+  if (mode_ == BalancePass::Mode::kManual || std::isinf(targets_[sink].min_size) ||
+      size <= kNegligibleFraction * targets_[sink].total_size)
+    return true;
+  const double gap = get_use_gap(source, sink, 0);
+  return gap > (mode_ == BalancePass::Mode::kCheck ? kMaxUseGap / 2 : 0) &&
+         get_use_gap(source, sink, size) >= -kMaxOvershoot * gap;
+}
+
+double DiskTargets::get_use_gap(std::size_t source, std::size_t sink, double size) const {
+  return get_pressure(source).second - get_pressure(sink).second -
+         (size / targets_[source].total_size) - (size / targets_[sink].total_size);
 }
 
 double DiskTargets::get_excess(std::size_t node, double added_size) const {

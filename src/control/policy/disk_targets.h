@@ -22,6 +22,9 @@ class DiskTargets {
   // Whether the nodes differ by enough that a move for the sake of their disks is worth its copy,
   // and that no small change of sizes can cause the opposite move.
   bool is_worth_copy(std::size_t source, std::size_t sink, double size) const;
+  // Whether a move for the sake of the replica counts may be made. An automatic one must go to the
+  // emptier node, or else it would use up the margin that keeps the next check from firing.
+  bool allows_count_move(std::size_t source, std::size_t sink, double size) const;
 
  private:
   struct Target {
@@ -35,6 +38,8 @@ class DiskTargets {
   };
 
   double get_excess(std::size_t node, double added_size) const;
+  // Returns by how much the used fraction of source exceeds that of sink after a move of size.
+  double get_use_gap(std::size_t source, std::size_t sink, double size) const;
 
   const Layout& layout_;
   BalancePass::Mode mode_;

@@ -64,13 +64,13 @@ class PrimaryBalancer {
         const Layout::Group& group = layout_.groups[group_index];
         if (group_index < first_group_index_ || group.targets.front() != node.id ||
             group.is_fixed ||
-            !traffic_.can_add_traffic(queue[position], gained_traffic - group.traffic))
+            !traffic_.can_add_traffic(pass_, queue[position], gained_traffic - group.traffic))
           continue;
         for (const NodeId target : group.targets) {
           const std::optional<std::size_t> next = layout_.find_ring_index(target);
           if (!next || is_settled_[*next]) continue;
           const bool is_sink = loads_[*next] + tolerance < loads_[source];
-          if ((is_sink && !traffic_.can_add_traffic(*next, group.traffic)) ||
+          if ((is_sink && !traffic_.can_add_traffic(pass_, *next, group.traffic)) ||
               !steps.try_emplace(*next, Step{queue[position], group_index, group.traffic}).second)
             continue;
           if (is_sink) {
@@ -144,8 +144,8 @@ class TopicSpreader {
       Layout::Group& other = layout_.groups[index];
       if (other.targets.front() != sink || other.id.topic == group.id.topic || other.is_fixed ||
           std::ranges::count(other.targets, source) == 0 || gain + get_gain(other, source) <= 0 ||
-          !traffic_.can_add_traffic(*sink_index, group.traffic - other.traffic) ||
-          !traffic_.can_add_traffic(*source_index, other.traffic - group.traffic))
+          !traffic_.can_add_traffic(pass_, *sink_index, group.traffic - other.traffic) ||
+          !traffic_.can_add_traffic(pass_, *source_index, other.traffic - group.traffic))
         continue;
       const auto group_index = static_cast<std::size_t>(&group - layout_.groups.data());
       if (!pass_.accept_change(BalanceGoal::kTopicPrimaries, {group_index, source, sink}))

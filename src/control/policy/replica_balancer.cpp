@@ -18,7 +18,7 @@ constexpr std::size_t kMaxSmallRingSize = 24;
 // A move for one goal can open another for an earlier goal.
 constexpr int kMaxRoundCount = 4;
 // A check tolerates this difference of two nodes' replica counts, as a fraction of the mean.
-constexpr double kCheckCountTolerance = 0.3;
+constexpr double kCheckCountTolerance = 0.5;
 constexpr double kRoundingError = 1e-9;
 
 // Returns the load of a node halfway between replica_count and one replica more.
@@ -311,13 +311,20 @@ class ReplicaBalancer {
     return disks_.get_gain(source, sink, size) >= 0;
   }
 
+  // Creation spreads each topic, also where that makes the totals uneven.
+  bool concentrates_topic(TopicId topic, std::size_t source, std::size_t sink) const {
+    return layout_.ring[source].count_replicas(topic) <= layout_.ring[sink].count_replicas(topic) &&
+           get_topic_gain(topic, source, sink) < 0;
+  }
+
   // Aims at the size with which sink reaches its share of the bytes when it reaches its count.
   std::optional<std::size_t> choose_group_for_count(std::size_t source, std::size_t sink) const {
     const double ideal_size =
         ((mean_size_ * get_weight(sink)) - get_node_size(sink)) /
         std::max(1.0, (mean_count_ * get_weight(sink)) - static_cast<double>(count_replicas(sink)));
     return choose_group(source, sink, ideal_size, [&](std::size_t group) {
-      return keeps_disk_targets(source, sink, get_group_size(group));
+      return disks_.allows_count_move(source, sink, get_group_size(group)) &&
+             !(pass_.is_check() && concentrates_topic(get_topic(group), source, sink));
     });
   }
 

@@ -121,6 +121,13 @@ double TrafficLoads::get_max_load() const {
   return ((1 + kLoadTolerance) * mean_load_) + kRateTolerance;
 }
 
+// A check has the lower limit, so that noise does not reopen a change that was refused.
+bool TrafficLoads::can_add_traffic(const BalancePass& pass, std::size_t node,
+                                   double added_traffic) const {
+  const double max_load = pass.is_check() ? mean_load_ + (kRateTolerance / 2) : get_max_load();
+  return added_traffic <= 0 || loads_[node] + added_traffic <= max_load;
+}
+
 void TrafficLoads::set_primary(Layout::Group& group, NodeId sink) {
   loads_[layout_.find_ring_index(group.targets.front()).value()] -= group.traffic;
   loads_[layout_.find_ring_index(sink).value()] += group.traffic;

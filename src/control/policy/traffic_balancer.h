@@ -20,9 +20,7 @@ class TrafficLoads {
   // balance_traffic relieves a node above this load.
   double get_max_load() const;
   // Whether node may gain added_traffic, which can be negative, for the sake of another goal.
-  bool can_add_traffic(std::size_t node, double added_traffic) const {
-    return added_traffic <= 0 || loads_[node] + added_traffic <= get_max_load();
-  }
+  bool can_add_traffic(const BalancePass& pass, std::size_t node, double added_traffic) const;
   // Makes sink, which is a target of group, its preferred primary. Both primaries are in the ring.
   void set_primary(Layout::Group& group, NodeId sink);
 
