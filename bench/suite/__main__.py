@@ -58,7 +58,7 @@ def parse_arguments() -> argparse.Namespace:
     for flag, default, description in (("--repeats", 3, "runs of each case on each system"),
                                        ("--duration", 10, "seconds of each measurement"),
                                        ("--warmup", 2, "seconds of load before it"),
-                                       ("--base-port", 19092, "the first of 27 loopback ports")):
+                                       ("--base-port", 19092, "the first of 36 loopback ports")):
         parser.add_argument(flag, type=parse_positive_integer, default=default, metavar="N",
                             help=f"{description} (default: {default})")
     for flag, description in (("--data-directory", "a directory on the disk to measure"),

@@ -3,11 +3,11 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from suite import (active_partitions, cases, command_cases, compaction_cases, compression_cases,
-                   connections, dense_nodes, disruption_cases, fairness_cases, lookup_cases,
-                   mirror_cases, partition_rolls, pod_roll, release_cases, request_cases,
-                   slow_nodes, state_cases, stock_clients, stock_faults, storage_cases,
-                   transaction_cases, view_cases)
+from suite import (active_partitions, balance_cases, cases, command_cases, compaction_cases,
+                   compression_cases, connections, dense_nodes, disruption_cases, fairness_cases,
+                   lookup_cases, mirror_cases, partition_rolls, pod_roll, release_cases,
+                   request_cases, slow_nodes, state_cases, stock_clients, stock_faults,
+                   storage_cases, transaction_cases, view_cases)
 from suite.experiment import Experiment
 
 
@@ -77,6 +77,7 @@ CASES = {
     "pod-roll": Case(pod_roll.measure_pod_roll),
     "slot": Case(view_cases.measure_slot),
     "rebalance": Case(disruption_cases.measure_rebalance),
+    "auto-balance": Case(balance_cases.measure_automatic_balance),
     "backup-loss": Case(disruption_cases.measure_backup_loss),
     "rack-loss": Case(disruption_cases.measure_rack_loss),
     "new-view": Case(view_cases.measure_new_view),
