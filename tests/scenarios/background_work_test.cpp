@@ -14,19 +14,20 @@ FaultClusterOptions make_options() {
   return options;
 }
 
-TEST(BackgroundWork, ReplaysLongLogInSteps) {
+TEST(BackgroundWork, AppliesLongBacklogInSteps) {
   FaultCluster cluster(make_options());
+  cluster.kill_nodes({3});
   Values expected;
   while (expected.size() < 50) {
     expected.push_back(std::to_string(expected.size()));
     cluster.append_value(1, expected.back());
   }
-  cluster.kill_nodes({1, 2, 3});
   const std::uint64_t step_count = get_probe_counts().at("node.replay_continued_in_background");
-  cluster.start_nodes({1, 2, 3});
+  cluster.start_nodes({3});
   cluster.wait_until_recovered();
   EXPECT_GT(get_probe_counts().at("node.replay_continued_in_background"), step_count);
-  EXPECT_EQ(cluster.read_values(2), expected);
+  cluster.move_partition({3, 2, 1});
+  EXPECT_EQ(cluster.read_values(3), expected);
 }
 
 TEST(BackgroundWork, RestartedNodeRejoinsThroughDeferredHeartbeats) {
@@ -41,6 +42,31 @@ TEST(BackgroundWork, RestartedNodeRejoinsThroughDeferredHeartbeats) {
   cluster.kill_nodes({1});
   for (int index = 0; index < kPartitionCount; ++index)
     EXPECT_EQ(cluster.retry_request(3, make_append("first", "wide", index)).base_offset, 0);
+}
+
+TEST(BackgroundWork, RestartOfNodeWakesOnlyItsGroups) {
+  FaultClusterOptions options;
+  options.node_count = 6;
+  options.members = {3, 4, 6};
+  options.node_options.idle_audit_rate = 0;
+  FaultCluster cluster(options);
+  const auto measure_restart = [&] {
+    const auto get_sent_size = [&] {
+      return cluster.get_statistics(4).shards.front().peers.sent_bytes;
+    };
+    cluster.run_for(10s);
+    const std::uint64_t initial_size = get_sent_size();
+    cluster.kill_nodes({6});
+    cluster.run_for(3s);
+    cluster.start_nodes({6});
+    cluster.run_for(3s);
+    return get_sent_size() - initial_size;
+  };
+  const std::uint64_t size_without_other_groups = measure_restart();
+  constexpr int kOtherGroupCount = 300;
+  cluster.create_topic("wide", std::vector<NodeIds>(kOtherGroupCount, {4, 5, 3}));
+  // A group that wakes sends two heartbeats of more than 100 bytes each.
+  EXPECT_LT(measure_restart(), size_without_other_groups + (100 * kOtherGroupCount));
 }
 
 }  // namespace

@@ -71,8 +71,18 @@ void ReplicaSet::audit_idle_replicas() {
 
 void ReplicaSet::handle_liveness_change() {
   ++context_.liveness_generation;
-  liveness_sweep_.start_sweep([this](GroupId group) { find_replica(group)->schedule_advance(); },
-                              kFailoverSweepSpeedup, list_busy_groups_without_primary());
+  const auto advance_if_affected = [this](GroupId group) {
+    HostedReplica& replica = *find_replica(group);
+    const vsr::Replica& protocol = replica.get_protocol();
+    const auto has_failed = [this](const format::Member& member) {
+      return member.node != context_.options.node_id && monitor_.has_node_failed(member.node);
+    };
+    if (replica.is_active() || std::ranges::any_of(protocol.get_membership().members, has_failed) ||
+        protocol.has_failed_peer([](NodeId /*node*/) { return true; }))
+      replica.schedule_advance();
+  };
+  liveness_sweep_.start_sweep(advance_if_affected, kFailoverSweepSpeedup,
+                              list_busy_groups_without_primary());
 }
 
 void ReplicaSet::reconcile_primaries() {

@@ -16,6 +16,13 @@ void send_willingness(HostedReplica& replica, bool is_willing) {
   });
 }
 
+// The peers of an idle replica are its members. In a large cluster, few groups include any one
+// node.
+bool may_have_peer(const HostedReplica& replica, NodeId node) {
+  return replica.is_active() ||
+         replica.get_protocol().get_membership().find_member(node) != nullptr;
+}
+
 storage::SegmentOptions make_segment_options(const HostOptions& options,
                                              std::uint32_t shard_count) {
   storage::SegmentOptions segments = options.segments;
@@ -104,6 +111,7 @@ void ReplicaSet::handle_peer_connected(NodeId node) {
   constexpr Duration kCatchUpDelay = 100ms;
   const auto send_connection = [=, this](GroupId group) {
     HostedReplica& replica = *find_current_replica(group);
+    if (!may_have_peer(replica, node)) return;
     replica.send_event([&](vsr::Replica& protocol, MonotonicTime now) {
       protocol.handle_peer_connected(node, now);
       if (replica.is_leading()) schedule_reconciliation(group, now + kCatchUpDelay);
@@ -126,7 +134,9 @@ void ReplicaSet::handle_peer_reset(NodeId node) {
   ++context_.liveness_generation;
   const auto send_reset = [=, this](GroupId group) {
     if (!reset_nodes_.contains(node)) return;
-    find_current_replica(group)->send_event([node](vsr::Replica& protocol, MonotonicTime now) {
+    HostedReplica& replica = *find_current_replica(group);
+    if (!may_have_peer(replica, node)) return;
+    replica.send_event([node](vsr::Replica& protocol, MonotonicTime now) {
       protocol.handle_peer_reset(node, now);
     });
   };
