@@ -4,10 +4,10 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from suite import (active_partitions, cases, command_cases, compaction_cases, compression_cases,
-                   connections, dense_nodes, disruption_cases, fairness_cases, lookup_cases,
-                   mirror_cases, partition_rolls, pod_roll, release_cases, request_cases,
-                   slow_nodes, state_cases, stock_clients, stock_faults, storage_cases,
-                   transaction_cases, view_cases)
+                   connections, dense_nodes, deployment_cases, disruption_cases, fairness_cases,
+                   lookup_cases, mirror_cases, partition_rolls, pod_roll, release_cases,
+                   request_cases, slow_nodes, state_cases, stock_clients, stock_faults,
+                   storage_cases, transaction_cases, view_cases)
 from suite.experiment import Experiment
 
 
@@ -31,6 +31,10 @@ CASES = {
     "four-cores": Case(request_cases.measure_four_cores),
     "all-cores": Case(request_cases.measure_all_cores),
     "fan-out": Case(cases.measure_fan_out),
+    "security": Case(deployment_cases.measure_security),
+    "five-replicas": Case(deployment_cases.measure_five_replicas),
+    "megabyte-records": Case(deployment_cases.measure_megabyte_records),
+    "client-latency": Case(deployment_cases.measure_client_latency),
     "core-counts": Case(cases.measure_core_counts),
     "shards": Case(cases.measure_shards),
     "replay": Case(cases.measure_replay),
