@@ -167,18 +167,23 @@ class Runner {
     return *listed_offsets_;
   }
 
-  // Divides the partitions of each consumer among new threads.
+  // Divides the consumers among new threads, or the partitions of each if the threads are more.
   void add_consumers(ConsumerRole role, std::uint32_t count, const Offsets& offsets) {
-    std::vector<std::map<std::uint32_t, OffsetRange>> assignments(options_.consumers.thread_count);
+    const std::uint32_t thread_count = options_.consumers.thread_count;
+    const bool divides_consumers = count >= thread_count;
+    std::vector<std::map<std::uint32_t, OffsetRange>> assignments(divides_consumers ? 1
+                                                                                    : thread_count);
     for (std::uint32_t partition = 0, index = 0; partition < offsets.size(); ++partition) {
       if (!options_.consumers.partitions.contains(partition)) continue;
       assignments[index++ % assignments.size()][partition] = offsets[partition];
     }
-    for (const auto& assignment : assignments) {
+    for (std::uint32_t index = 0; index < thread_count; ++index) {
+      const auto& assignment = assignments[index % assignments.size()];
       if (count == 0 || assignment.empty()) return;
+      const std::uint32_t share = divides_consumers ? (count + index) / thread_count : count;
       add_worker([&](Worker& worker) {
         worker.role = role;
-        while (worker.consumers.size() < count) {
+        while (worker.consumers.size() < share) {
           worker.trackers.emplace_back(worker.recorder, options_.consumers, role, assignment);
           worker.consumers.push_back(worker.driver->create_consumer(worker.trackers.back()));
         }
