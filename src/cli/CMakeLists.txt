@@ -3,8 +3,4 @@ vrlog_embed_files(vrlog_cli ${PROJECT_SOURCE_DIR}/releases.toml)
 
 add_executable(vrlog main.cpp)
 target_link_libraries(vrlog PRIVATE vrlog_cli)
-# A sanitizer must see every allocation.
-if(NOT CMAKE_CXX_FLAGS_RELEASE MATCHES -fsanitize)
-  target_compile_definitions(vrlog PRIVATE VRLOG_CACHES_ALLOCATIONS)
-endif()
 target_link_options(vrlog PRIVATE -static-libstdc++ -static-libgcc)

@@ -2,7 +2,6 @@
 
 #include <bit>
 
-#include "base/experiment.h"
 #include "base/probe.h"
 #include "storage/wal_copies.h"
 #include "storage/wal_end_file.h"
@@ -212,7 +211,6 @@ void WalWriter::collect_heads(const Queue& queue, std::size_t count) {
 }
 
 void WalWriter::start_write(Queue& queue, std::size_t count) {
-  trace_event(12);
   const WalPosition position = wal_.head;
   std::swap(summary_.previous, summary_.current);
   summary_.durable_position = completed_position_;

@@ -1,7 +1,6 @@
 // Normal operation: proposals, Prepare, PrepareOk and the commit rule.
 #include <array>
 
-#include "base/experiment.h"
 #include "base/log.h"
 #include "base/probe.h"
 #include "vsr/protocol_entry.h"
@@ -85,7 +84,6 @@ format::EntryId Replica::prepare_entry(format::EntryKind kind, Buffer body,
                           .body = std::move(body)},
                          format_version_);
   const format::EntryId id = entry.get_id();
-  if (offset_count > 0) trace_event(10, group_.partition, id.op.value);
   const bool is_reserved = reserve_offsets_through(entry.end_offset);
   CHECK(is_reserved, "group={} end_offset={} offset_limit={}", group_, entry.end_offset,
         get_durable_state().offset_limit);
@@ -135,7 +133,6 @@ void Replica::advance_primary() {
 
 Result<> Replica::receive_message(NodeId /*sender*/, const Prepare& prepare) {
   format::Entry entry = TRY(parse_peer_entry(prepare.entry, group_, options_.readable_versions));
-  trace_event(11, group_.partition, entry.op.value);
   if (entry.prepared_in == view_ && !is_view_primary()) {
     current_.deadline = now_ + options_.failure_timeout;
     current_.primary_head = std::max(current_.primary_head, entry.op);
@@ -168,7 +165,6 @@ void Replica::send_prepare_ok() {
   if (!is_operating() || primary == identity_.node) return;
   // Until the primary has the seal, only the heartbeats that carry it acknowledge.
   if (is_sealed_ && !find_primary_peer()->heartbeat.is_sealed) return;
-  trace_event(13, group_.partition, get_durable_op().value);
   send_message(primary, PrepareOk{.group = group_,
                                   .incarnation = identity_.incarnation,
                                   .view = view_,
@@ -181,7 +177,6 @@ void Replica::receive_message(NodeId sender, const PrepareOk& prepare_ok) {
       peer->heartbeat.incarnation != prepare_ok.incarnation) {
     return;
   }
-  trace_event(14, group_.partition, prepare_ok.head.op.value);
   record_acknowledgement(*peer, prepare_ok.head);
   commit_acknowledged_entries();
 }
@@ -226,7 +221,6 @@ void Replica::commit_acknowledged_entries() {
     const std::size_t count = std::ranges::count_if(ops, [op](Op other) { return other >= op; });
     if (count >= membership_.get_majority_size()) majority_op = op;
   }
-  if (majority_op > commit_) trace_event(15, group_.partition, majority_op.value);
   commit_through(majority_op);
 }
 

@@ -5,7 +5,6 @@
 
 #include <array>
 
-#include "base/experiment.h"
 #include "base/log.h"
 #include "io/linux/linux_file.h"
 
@@ -51,30 +50,13 @@ class UringWriter final : public FileWriter {
     ::io_uring_prep_write(request, file->get_descriptor(), write.bytes.data(), write.bytes.size(),
                           write.position);
     ::io_uring_sqe_set_data64(request, slot - writes_.begin());
-    if (submit_mode_ != 0) {
-      *slot = std::move(write);
-      return true;
-    }
     // A refused request stays in the submission queue, so nothing is ever submitted again.
     has_failed_ = ::io_uring_submit(&ring_) != 1;
     if (!has_failed_) *slot = std::move(write);
     return !has_failed_;
   }
 
-  void flush_writes() override {
-    if (submit_mode_ == 0) return;
-    if (submit_mode_ == 2 && ::io_uring_sq_ready(&ring_) == 2) {
-      // The kernel plugs the device's queue only for more than two requests.
-      io_uring_sqe* request = ::io_uring_get_sqe(&ring_);
-      ::io_uring_prep_nop(request);
-      request->flags |= IOSQE_CQE_SKIP_SUCCESS;
-    }
-    CHECK(::io_uring_submit(&ring_) >= 0);
-  }
-
  private:
-  const long submit_mode_ = read_variant("VRX_SUBMIT", 0);
-
   void reap_writes() {
     io_uring_cqe* completion = nullptr;
     while (::io_uring_peek_cqe(&ring_, &completion) == 0) {

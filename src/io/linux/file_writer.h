@@ -21,7 +21,6 @@ class FileWriter {
   virtual ~FileWriter() = default;
 
   // Returns false, and leaves write unchanged, if the kernel does not accept it.
-  virtual void flush_writes() = 0;
   virtual bool submit_write(FileWrite& write) = 0;
 };
 

@@ -7,8 +7,6 @@
 
 #include <array>
 
-#include "base/allocation_cache.h"
-#include "base/experiment.h"
 #include "base/log.h"
 #include "base/node_problem.h"
 #include "io/linux/disk_pools.h"
@@ -80,9 +78,6 @@ class EpollEventLoop final : public LinuxEventLoop {
   }
 
   void run_until_stopped() override {
-    std::optional<AllocationCache> allocation_cache;
-    if (read_variant("VRX_CACHE", 0) != 0) allocation_cache.emplace();
-    if (read_variant("VRX_SLICE", 0) != 0) set_thread_class(ThreadClass::kUrgentLoop);
     busy_start_time_ = get_monotonic_time();
     while (!std::exchange(should_stop_, false)) run_iteration();
   }
@@ -110,7 +105,6 @@ class EpollEventLoop final : public LinuxEventLoop {
   void run_iteration() {
     const bool should_sleep = prepare_to_sleep();
     poller_.collect_events(should_sleep);
-    trace_event(1);
     if (should_sleep) busy_start_time_ = get_monotonic_time();
     {
       const std::lock_guard lock(mutex_);
@@ -128,13 +122,9 @@ class EpollEventLoop final : public LinuxEventLoop {
       run_tasks();
     }
     // The longest path to a commit starts first: a backup's write, then the local one.
-    trace_event(2);
     network_.flush_streams(StreamKind::kPeer);
-    trace_event(3);
     submit_writes();
-    trace_event(4);
     network_.flush_streams(StreamKind::kClient);
-    trace_event(5);
     const MonotonicTime now = get_monotonic_time();
     const Duration duration = now - std::exchange(busy_start_time_, now);
     load_.busy_time += duration;
@@ -162,7 +152,6 @@ class EpollEventLoop final : public LinuxEventLoop {
       if (!kernel_writer_ || !kernel_writer_->submit_write(write))
         write_on_thread(std::move(write));
     }
-    if (kernel_writer_ && !new_writes_.empty()) kernel_writer_->flush_writes();
     new_writes_.clear();
   }
 

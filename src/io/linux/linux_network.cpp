@@ -7,7 +7,6 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
-#include "base/experiment.h"
 #include "base/log.h"
 #include "io/linux/descriptor_budget.h"
 #include "io/linux/linux_stream.h"
@@ -19,9 +18,7 @@ namespace {
 
 // Bounds an iteration, and with it the time for which clients can delay replication and
 // responses. See journal/design/client-scheduling.md.
-const std::size_t kMaxClientReadsPerIteration = read_variant("VRX_READS", 32);
-const std::size_t kMaxClientSendsPerIteration = read_variant("VRX_SENDS", 1000000);
-const bool kSendsFirst = read_variant("VRX_SENDS_FIRST", 1) != 0;
+constexpr std::size_t kMaxClientReadsPerIteration = 32;
 constexpr int kMaxAcceptsPerIteration = 64;
 // Creating a TLS session takes several times as long as the accept.
 constexpr int kMaxTlsAcceptsPerIteration = 4;
@@ -180,8 +177,6 @@ Result<> LinuxNetwork::reserve_threads() {
 
 std::int64_t LinuxNetwork::read_streams() {
   run_ready_streams(peers_, SIZE_MAX);
-  if (has_postponed_sends_ && (kSendsFirst || write_buffer_.size() > kMaxRetainedBufferSize / 2))
-    return 0;
   return static_cast<std::int64_t>(run_ready_streams(clients_, kMaxClientReadsPerIteration));
 }
 
@@ -205,21 +200,16 @@ void LinuxNetwork::run_first_streams(ReadyQueue& queue, std::size_t count) {
 }
 
 void LinuxNetwork::flush_streams(StreamKind kind) {
-  ReadyQueue& unflushed = get_work_lists(kind).unflushed;
+  std::vector<EventTarget::Token>& unflushed = get_work_lists(kind).unflushed;
   const std::size_t large_sender_count = large_senders_.size();
-  const std::size_t max_count = kind == StreamKind::kPeer ? SIZE_MAX : kMaxClientSendsPerIteration;
-  for (std::size_t count = 0; count < max_count && !unflushed.empty(); ++count) {
-    EventTarget* target = poller_.find_target(unflushed.front());
-    unflushed.pop_front();
-    if (target != nullptr) {
+  for (const EventTarget::Token token : unflushed) {
+    if (EventTarget* target = poller_.find_target(token)) {
       static_cast<LinuxStream*>(target)->flush_iteration_output();
       if (record_buffer_.size() > kMaxRetainedBufferSize) record_buffer_ = {};
     }
   }
-  if (kind == StreamKind::kClient) {
-    has_postponed_sends_ = !unflushed.empty();
-    flush_large_senders(large_sender_count);
-  }
+  unflushed.clear();
+  if (kind == StreamKind::kClient) flush_large_senders(large_sender_count);
   if (!peers_.unflushed.empty() || !clients_.unflushed.empty()) return;
   if (write_buffer_.size() > kMaxRetainedBufferSize) write_buffer_ = {};
   write_buffer_.truncate(0);

@@ -69,7 +69,7 @@ class LinuxNetwork final : public Network {
   struct WorkLists {
     ReadyQueue urgent;
     ReadyQueue ready;
-    ReadyQueue unflushed;
+    std::vector<EventTarget::Token> unflushed;
 
     bool has_work() const { return !urgent.empty() || !ready.empty() || !unflushed.empty(); }
   };
@@ -97,8 +97,6 @@ class LinuxNetwork final : public Network {
   ReadPacer read_pacer_{loop_, [this](EventTarget::Token token) { resume_paced_read(token); }};
   WorkLists peers_;
   WorkLists clients_;
-  // The previous iteration left the output of some clients to this one.
-  bool has_postponed_sends_ = false;
   // Client streams that could send more. They take turns within client_send_budget_.
   ReadyQueue large_senders_;
   std::size_t client_send_budget_ = kClientSendBudget;

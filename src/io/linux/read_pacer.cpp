@@ -2,13 +2,11 @@
 
 #include <algorithm>
 
-#include "base/experiment.h"
-
 namespace vrlog::io {
 namespace {
 
-const Duration kReadInterval = read_variant("VRX_READ_US", 50) * 1us;
-const std::int64_t kBurstCount = read_variant("VRX_BURST", 4);
+constexpr Duration kReadInterval = 50us;
+constexpr std::int64_t kBurstCount = 4;
 // With more clients the interval shrinks, so that the rate limits no throughput.
 constexpr Duration kMaxDelay = 10ms;
 

@@ -1,6 +1,5 @@
 #include "kafka/connection/connection.h"
 
-#include "base/experiment.h"
 #include "base/probe.h"
 #include "format/features.h"
 #include "kafka/connection/call.h"
@@ -316,13 +315,6 @@ bool Connection::has_input_budget() {
 }
 
 std::size_t Connection::get_read_limit() const {
-  static const bool should_prefetch = read_variant("VRX_PREFETCH", 0) != 0;
-  if (should_prefetch) {
-    for (std::size_t offset = 0; offset < sizeof(Connection); offset += 64)
-      __builtin_prefetch(reinterpret_cast<const char*>(this) + offset, 1);
-    __builtin_prefetch(identity_.get());
-    pipeline_.prefetch_queues();
-  }
   const ServerStatistics& statistics = context_.statistics;
   const bool is_exhausted =
       std::max(statistics.incomplete_input_size, statistics.pending_append_size) >
@@ -364,11 +356,7 @@ void Connection::measure_output() {
   if (std::exchange(is_output_check_scheduled_, true)) return;
   context_.loop.defer_task(lifetime_.guard_callback([this] {
     is_output_check_scheduled_ = false;
-    context_.loop.post_task(lifetime_.guard_callback([this] {
-      // A busy loop can postpone the send. The poll asks for handle_output_drained after it.
-      if (stream_ && stream_->get_queued_output_size() > 0) stream_->poll_writable();
-      update_state();
-    }));
+    context_.loop.post_task(lifetime_.guard_callback([this] { update_state(); }));
   }));
 }
 

@@ -79,14 +79,6 @@ bool ResponsePipeline::is_full() const {
   return appends_.size() >= kMaxPendingAppendCount || pending_batch_size_ >= kMaxPendingBatchSize;
 }
 
-void ResponsePipeline::prefetch_queues() const {
-  __builtin_prefetch(responses_.end(), 1);
-  if (appends_.full()) return;
-  const auto [first, count] = appends_.array_two().second > 0 ? appends_.array_two() : appends_.array_one();
-  __builtin_prefetch(first + count, 1);
-  __builtin_prefetch(reinterpret_cast<const char*>(first + count) + 64, 1);
-}
-
 bool ResponsePipeline::is_producer_window_full() const {
   return appends_.size() >= partition::kProducerWindowSize;
 }

@@ -41,8 +41,6 @@ class ResponsePipeline {
   // Returns the frame of that request, which has had no effect.
   Buffer cancel_validation() { return std::exchange(validator_, nullptr)->get_frame().bytes; }
   bool is_full() const;
-  // Loads the memory that the next Produce request writes into the cache of the processor.
-  void prefetch_queues() const;
   // Whether there has been a Produce request, and the latest one had acks other than 0.
   bool expects_responses() const { return expects_responses_; }
   std::size_t get_unsent_size() const { return responses_.size() - sent_size_; }

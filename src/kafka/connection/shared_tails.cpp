@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/experiment.h"
 #include "base/probe.h"
 #include "storage/segment/batch_view.h"
 #include "storage/segment/segment_file.h"
@@ -63,12 +62,7 @@ void SharedTails::submit_query(GroupId group, const partition::FetchRequest& req
     return router_.submit_request(group, partition::make_request(request), std::move(on_reply));
   Tail& tail = found->second;
   tail.next_queries.push_back({request, std::move(on_reply)});
-  static const bool should_defer = read_variant("VRX_DEFER", 0) != 0;
-  if (std::exchange(tail.has_query, true)) return;
-  if (!should_defer) return start_query(found->first, tail);
-  // The Fetch requests of one iteration share the query. has_query keeps the tail in tails_.
-  loop_.defer_task(
-      lifetime_.guard_callback([this, key = found->first] { start_query(key, tails_.at(key)); }));
+  if (!tail.has_query) start_query(found->first, tail);
 }
 
 // Returns the batches from start_offset, or nothing if they exceed kMaxSharedSize.

@@ -1,16 +1,14 @@
 #include "replica/host/admission_pacer.h"
 
-#include "base/experiment.h"
-
 namespace vrlog::replica {
 namespace {
 
 // The delay rises from zero to kMaxDelay between these loads.
-const double kMinPacedLoad = static_cast<double>(read_variant("VRX_P0", 85)) / 100;
-const double kFullyPacedLoad = static_cast<double>(read_variant("VRX_P1", 110)) / 100;
-const Duration kMaxDelay = read_variant("VRX_DELAY", 1000) * 1us;
+constexpr double kMinPacedLoad = 0.85;
+constexpr double kFullyPacedLoad = 1.1;
+constexpr Duration kMaxDelay = 1ms;
 // The saving grows with the number of busy groups.
-const Duration kMaxDelayPerGroup = read_variant("VRX_GROUP", 150) * 1us;
+constexpr Duration kMaxDelayPerGroup = 150us;
 // The entries of one group cost less than its requests would wait.
 constexpr std::int64_t kMinGroupCount = 2;
 // A shorter delay is not worth a timer.
