@@ -235,7 +235,7 @@ void add_consumer_options(CLI::App& command, RunOptions& run) {
                        "Keep tailing after the load, for generators that end later");
   }
   group.add_count("--consumer-threads", consumers.thread_count, 1, kMaxThreadCount,
-                  "Threads that share each consumer's partitions");
+                  "Threads that share the consumers, or the partitions of fewer consumers");
   group.add_parsed("--consume-partitions", consumers.partitions, parse_partitions, "LIST",
                    "Read and check only these partitions, such as 0-9,12");
   group.add_parsed("--replay-rate", consumers.replay_bytes_per_second, node::parse_size, "SIZE",

@@ -7,7 +7,7 @@ from functools import partial
 
 from suite.cluster import NODE_IDS, TOPIC, Cluster
 from suite.experiment import (FLEET_LOAD, LARGE_BATCHES, MANY_CONNECTIONS, PARTITION_COUNT,
-                              Experiment)
+                              SKEWED_FLEET_LOAD, Experiment)
 from suite.processes import measure_seconds
 from suite.storage_cases import record_disturbance
 
@@ -19,13 +19,13 @@ BATCH_SIZE = 170
 def measure_latency(experiment: Experiment) -> None:
     """Append and consumer latency, and CPU, at 7,500 appends/s."""
     with experiment.start_cluster() as cluster:
-        load = experiment.run_load(cluster, **FLEET_LOAD)
-    for percentile, max_ratio in ((50, 1.5), (99, 2)):
+        load = experiment.run_load(cluster, **SKEWED_FLEET_LOAD)
+    for percentile in (50, 99):
         latency_ms = load.get_latency_ms(percentile)
         experiment.record_value(f"p{percentile}, ms", latency_ms)
         experiment.record_value(f"p{percentile} / roofline",
                                 latency_ms / experiment.roofline.get_latency_ms(percentile),
-                                ("<=", max_ratio))
+                                ("<=", 1.5))
     experiment.record_value("consumer p99 / append p99",
                             load.get_latency_ms(99, "delivery_latency") / load.get_latency_ms(),
                             ("<=", 1.1))
@@ -39,8 +39,10 @@ def measure_fan_out(experiment: Experiment) -> None:
     append_p99_ms = {}
     with experiment.start_cluster() as cluster:
         for count in (1, 10, 100):
-            load = experiment.run_load(cluster, **{**FLEET_LOAD, "consumers": count,
-                                                   "consumer_threads": 1 if count == 1 else 3})
+            # With fewer threads, the consumers' p99 would be the generator's.
+            thread_count = min(count, max(1, len(cluster.generator_cpus) // 2))
+            load = experiment.run_load(cluster, **{**SKEWED_FLEET_LOAD, "consumers": count,
+                                                   "consumer_threads": thread_count})
             append_p99_ms[count] = load.get_latency_ms()
             experiment.record_value(f"{count}: p50, ms", load.get_latency_ms(50))
             experiment.record_value(f"{count}: p99, ms", append_p99_ms[count])

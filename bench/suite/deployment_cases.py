@@ -7,10 +7,9 @@ import statistics
 
 from harness.faults.stock_load import StockLoad, list_latencies_ms, list_libraries
 from suite.cluster import TOPIC, Cluster
-from suite.experiment import FLEET_LOAD, PARTITION_COUNT, Experiment
+from suite.experiment import FLEET_LOAD, PARTITION_COUNT, SKEWED_FLEET_LOAD, SKEWED_KEYS, Experiment
 from suite.stock_faults import run_steady_phase, start_namespace_cluster
 
-SKEWED_KEYS = {"keys": 100_000}
 LARGE_RECORD_SIZE = 1_000_000
 # A small part of the capacity, so that the latency contains little queueing.
 LARGE_RECORDS_PER_SECOND = 50
@@ -18,7 +17,7 @@ LARGE_RECORDS_PER_SECOND = 50
 
 def record_append_path(experiment: Experiment, cluster: Cluster, name: str) -> dict[str, float]:
     """Measures 7,500 appends/s, and closed loops of single records and of batches."""
-    light = experiment.run_load(cluster, **FLEET_LOAD, **SKEWED_KEYS)
+    light = experiment.run_load(cluster, **SKEWED_FLEET_LOAD)
     single = experiment.run_load(cluster, producers=1008 // len(cluster.node_ids), **SKEWED_KEYS)
     batched = experiment.run_load(cluster, producers=PARTITION_COUNT, batch=500, **SKEWED_KEYS)
     values = {"p50, ms": light.get_latency_ms(50),

@@ -19,6 +19,8 @@ from suite.roofline import Roofline
 PARTITION_COUNT = 24
 # Three nodes that each lead 2,500 appends/s.
 FLEET_LOAD = {"rate": 7500, "threads": 2, "consumer_threads": 1}
+SKEWED_KEYS = {"keys": 100_000}
+SKEWED_FLEET_LOAD = {**FLEET_LOAD, **SKEWED_KEYS}
 MANY_CONNECTIONS = {"producers": 1008, "partitions_per_producer": 1}
 LARGE_BATCHES = {"producers": PARTITION_COUNT, "partitions_per_producer": 1, "batch": 500}
 

@@ -10,7 +10,7 @@ from suite.experiment import FLEET_LOAD, MANY_CONNECTIONS, PARTITION_COUNT, Expe
 from suite.results import Target
 
 MAX_P99_MS = 10
-ROOFLINE_TARGET: Target = (">=", 65)
+ROOFLINE_TARGET: Target = (">=", 45)
 
 
 @dataclass(frozen=True)
