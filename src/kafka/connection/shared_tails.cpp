@@ -62,7 +62,10 @@ void SharedTails::submit_query(GroupId group, const partition::FetchRequest& req
     return router_.submit_request(group, partition::make_request(request), std::move(on_reply));
   Tail& tail = found->second;
   tail.next_queries.push_back({request, std::move(on_reply)});
-  if (!tail.has_query) start_query(found->first, tail);
+  if (std::exchange(tail.has_query, true)) return;
+  // The Fetch requests of one iteration share the query. has_query keeps the tail in tails_.
+  loop_.defer_task(
+      lifetime_.guard_callback([this, key = found->first] { start_query(key, tails_.at(key)); }));
 }
 
 // Returns the batches from start_offset, or nothing if they exceed kMaxSharedSize.

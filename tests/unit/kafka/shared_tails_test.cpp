@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "kafka/connection/shared_tails.h"
 #include "partition/requests.h"
 #include "test_broker.h"
 
@@ -79,6 +80,24 @@ TEST_F(TailingConsumers, ShareNoQueryThatPrecedesTheirFetch) {
   consumers[1].send_request(make_fetch(1), kVersion);
   EXPECT_EQ(read_result(consumers[0]).high_watermark, 2);
   EXPECT_EQ(read_result(consumers[1]).high_watermark, 3);
+}
+
+TEST(SharedTailsTest, QueriesOfOneIterationShareOneRequest) {
+  TestBroker broker;
+  const GroupId group = get_partition(0);
+  broker.router.held_groups = {group};
+  SharedTails tails(broker.loop, broker.router);
+  tails.submit_wait(group, {.max_wait_ms = 1000}, {}, [](const vsr::Reply& /*reply*/) {});
+  int reply_count = 0;
+  broker.loop.post_task([&] {
+    for (int index = 0; index < 3; ++index)
+      tails.submit_query(group, {}, [&](const vsr::Reply& /*reply*/) { ++reply_count; });
+  });
+  broker.world.run_for(1ms);
+  ASSERT_EQ(broker.router.held_requests.size(), 2);
+  std::exchange(broker.router.held_requests[1].on_reply,
+                nullptr)({.outcome = vsr::Outcome::kNotExecuted});
+  EXPECT_EQ(reply_count, 3);
 }
 
 TEST_F(TailingConsumers, GetNoCachedRecordBelowTheStartOffset) {
