@@ -29,6 +29,8 @@ struct LoopOptions {
   std::shared_ptr<TlsContext> peer_tls;
   // Limits the handshakes in progress of accepted kClient connections.
   std::size_t max_client_handshake_count = 1024;
+  // An iteration serves only a few kClient streams, so that they delay replication little.
+  bool prioritizes_peers = false;
   // If set, listen_on takes its sockets from this table, where they outlive the Listener.
   std::shared_ptr<ListenerTable> listeners;
 };

@@ -177,7 +177,12 @@ Result<> LinuxNetwork::reserve_threads() {
 
 std::int64_t LinuxNetwork::read_streams() {
   run_ready_streams(peers_, SIZE_MAX);
-  return static_cast<std::int64_t>(run_ready_streams(clients_, kMaxClientReadsPerIteration));
+  if (has_postponed_output_ || count_ready_clients() == 0) return 0;
+  const MonotonicTime start_time = loop_.get_monotonic_time();
+  const std::size_t count =
+      run_ready_streams(clients_, std::min(get_client_slice_size(), kMaxClientReadsPerIteration));
+  client_slice_.add_client_time(loop_.get_monotonic_time() - start_time);
+  return static_cast<std::int64_t>(count);
 }
 
 std::size_t LinuxNetwork::run_ready_streams(WorkLists& lists, std::size_t max_count) {
@@ -200,19 +205,29 @@ void LinuxNetwork::run_first_streams(ReadyQueue& queue, std::size_t count) {
 }
 
 void LinuxNetwork::flush_streams(StreamKind kind) {
-  std::vector<EventTarget::Token>& unflushed = get_work_lists(kind).unflushed;
-  const std::size_t large_sender_count = large_senders_.size();
-  for (const EventTarget::Token token : unflushed) {
-    if (EventTarget* target = poller_.find_target(token)) {
-      static_cast<LinuxStream*>(target)->flush_iteration_output();
-      if (record_buffer_.size() > kMaxRetainedBufferSize) record_buffer_ = {};
-    }
-  }
-  unflushed.clear();
-  if (kind == StreamKind::kClient) flush_large_senders(large_sender_count);
+  kind == StreamKind::kPeer ? flush_first_streams(peers_.unflushed, SIZE_MAX) : flush_clients();
   if (!peers_.unflushed.empty() || !clients_.unflushed.empty()) return;
   if (write_buffer_.size() > kMaxRetainedBufferSize) write_buffer_ = {};
   write_buffer_.truncate(0);
+}
+
+void LinuxNetwork::flush_first_streams(ReadyQueue& queue, std::size_t max_count) {
+  for (; max_count > 0 && !queue.empty(); queue.pop_front()) {
+    auto* stream = static_cast<LinuxStream*>(poller_.find_target(queue.front()));
+    if (stream == nullptr) continue;
+    if (stream->get_queued_output_size() > 0) --max_count;
+    stream->flush_iteration_output();
+    if (record_buffer_.size() > kMaxRetainedBufferSize) record_buffer_ = {};
+  }
+}
+
+void LinuxNetwork::flush_clients() {
+  const MonotonicTime start_time = loop_.get_monotonic_time();
+  const std::size_t large_sender_count = large_senders_.size();
+  flush_first_streams(clients_.unflushed, get_client_slice_size());
+  has_postponed_output_ = !clients_.unflushed.empty();
+  flush_large_senders(large_sender_count);
+  client_slice_.add_client_time(loop_.get_monotonic_time() - start_time);
 }
 
 void LinuxNetwork::flush_large_senders(std::size_t max_count) {

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "io/linux/client_handshake_pool.h"
+#include "io/linux/client_slice.h"
 #include "io/linux/handshake_limiter.h"
 #include "io/linux/host_resolver.h"
 #include "io/linux/poller.h"
@@ -49,8 +50,10 @@ class LinuxNetwork final : public Network {
   std::int64_t count_ready_clients() const {
     return std::ssize(clients_.urgent) + std::ssize(clients_.ready);
   }
-  // Sends queued output. It runs no callback.
+  // Sends the queued output of every peer stream, or of a slice of the client streams. It runs no
+  // callback.
   void flush_streams(StreamKind kind);
+  void finish_iteration(Duration duration) { client_slice_.finish_iteration(duration); }
   bool has_work() const;
 
  private:
@@ -69,7 +72,7 @@ class LinuxNetwork final : public Network {
   struct WorkLists {
     ReadyQueue urgent;
     ReadyQueue ready;
-    std::vector<EventTarget::Token> unflushed;
+    ReadyQueue unflushed;
 
     bool has_work() const { return !urgent.empty() || !ready.empty() || !unflushed.empty(); }
   };
@@ -83,8 +86,13 @@ class LinuxNetwork final : public Network {
   HandshakeLimiter& get_handshake_limiter(StreamKind kind) {
     return kind == StreamKind::kPeer ? peer_handshakes_ : client_handshakes_;
   }
+  std::size_t get_client_slice_size() const {
+    return options_.prioritizes_peers ? client_slice_.get_stream_count() : SIZE_MAX;
+  }
   std::size_t run_ready_streams(WorkLists& lists, std::size_t max_count);
   void run_first_streams(ReadyQueue& queue, std::size_t count);
+  void flush_first_streams(ReadyQueue& queue, std::size_t max_count);
+  void flush_clients();
   void flush_large_senders(std::size_t max_count);
   void resume_paced_read(EventTarget::Token token);
 
@@ -97,12 +105,16 @@ class LinuxNetwork final : public Network {
   ReadPacer read_pacer_{loop_, [this](EventTarget::Token token) { resume_paced_read(token); }};
   WorkLists peers_;
   WorkLists clients_;
+  ClientSlice client_slice_;
+  // The last slice left output in clients_.unflushed. No client is read until that is sent, so the
+  // queue empties regularly, which write_buffer_ needs.
+  bool has_postponed_output_ = false;
   // Client streams that could send more. They take turns within client_send_budget_.
   ReadyQueue large_senders_;
   std::size_t client_send_budget_ = kClientSendBudget;
   // A stream borrows it for one read, and keeps it while it holds a large partial message.
   BufferBuilder read_buffer_;
-  // The small writes of all streams in this iteration.
+  // The small writes of all streams that are not flushed yet.
   BufferBuilder write_buffer_;
   // TLS records, during one read or one flush.
   BufferBuilder record_buffer_;

@@ -356,7 +356,11 @@ void Connection::measure_output() {
   if (std::exchange(is_output_check_scheduled_, true)) return;
   context_.loop.defer_task(lifetime_.guard_callback([this] {
     is_output_check_scheduled_ = false;
-    context_.loop.post_task(lifetime_.guard_callback([this] { update_state(); }));
+    context_.loop.post_task(lifetime_.guard_callback([this] {
+      // A busy loop can postpone the send. The poll asks for handle_output_drained after it.
+      if (stream_ && stream_->get_queued_output_size() > 0) stream_->poll_writable();
+      update_state();
+    }));
   }));
 }
 

@@ -43,7 +43,7 @@ Result<> check_certificate(const NodeConfig& config, const io::TlsContext& conte
 }  // namespace
 
 Result<io::LoopOptions> make_loop_options(const NodeConfig& config) {
-  io::LoopOptions options{.write_method = config.wal_write_method};
+  io::LoopOptions options{.write_method = config.wal_write_method, .prioritizes_peers = true};
   if (!config.has_tls()) return options;
   constexpr std::size_t kMinHandshakeCount = 128;
   options.max_client_handshake_count = std::max<std::size_t>(

@@ -1,5 +1,7 @@
 #include <deque>
+#include <set>
 
+#include "io/linux/client_slice.h"
 #include "loop_fixture.h"
 
 namespace vrlog::io {
@@ -72,6 +74,45 @@ TEST_F(ReadOrderTest, SmallOutputOvertakesLargeOutputsThatShareOneBudget) {
   EXPECT_TRUE(run_loops_until({loop.get()}, [&] {
     return std::ranges::count(clients, large_output, &RecordingHandler::input) == kStreamCount - 1;
   }));
+}
+
+TEST_F(ReadOrderTest, NodeSendsToASliceOfClientsAndReadsNoneUntilAllAreAnswered) {
+  loop = create_event_loop({.prioritizes_peers = true}).value();
+  connect_streams([](std::size_t /*index*/) { return false; });
+  for (std::size_t index = 0; index < kStreamCount; ++index)
+    servers[index].stream->write_bytes(to_bytes(std::to_string(index)));
+  const auto count_unanswered = [this] {
+    return std::ranges::count_if(servers, [](const RecordingHandler& server) {
+      return server.stream->get_queued_output_size() > 0;
+    });
+  };
+  loop->request_stop();
+  loop->run_until_stopped();
+  EXPECT_GE(count_unanswered(), kStreamCount - ClientSlice::kMaxStreamCount);
+  EXPECT_EQ(servers.front().stream->get_queued_output_size(), 0);
+
+  while (count_unanswered() > 0) resume_streams_and_run_iteration();
+  EXPECT_THAT(read_order, testing::IsEmpty());
+  ASSERT_TRUE(run_loops_until({loop.get()}, [&] {
+    return read_order.size() == kStreamCount &&
+           std::ranges::count(clients, "", &RecordingHandler::input) == 0;
+  }));
+  std::set<std::string> responses;
+  for (const RecordingHandler& client : clients) responses.insert(client.input);
+  for (std::size_t index = 0; index < kStreamCount; ++index)
+    EXPECT_TRUE(responses.contains(std::to_string(index))) << index;
+}
+
+TEST(ClientSliceTest, GrowsWithOtherWorkButNotWithThatOfClients) {
+  ClientSlice slice;
+  slice.add_client_time(1ms);
+  slice.finish_iteration(1ms);
+  EXPECT_EQ(slice.get_stream_count(), ClientSlice::kMinStreamCount);
+  slice.add_client_time(1ms);
+  slice.finish_iteration(1300us);
+  EXPECT_EQ(slice.get_stream_count(), ClientSlice::kMinStreamCount + 20);
+  slice.finish_iteration(1s);
+  EXPECT_EQ(slice.get_stream_count(), ClientSlice::kMaxStreamCount);
 }
 
 }  // namespace
