@@ -82,6 +82,7 @@ struct NodeInfo : NodeRegistration {
   // It can belong to an earlier roll. See find_roll_step.
   std::optional<RollStep> roll_step;
 
+  bool has_upgrade_permit() const { return permit && !permit->target_build_id.empty(); }
   // If false, the node hands over its primaries and is given none.
   bool can_lead() const { return state == NodeState::kActive && !is_draining; }
 

@@ -7,9 +7,8 @@
 namespace vrlog::control {
 namespace {
 
-// RollStep::previous_build_id is the build that "<binary_link>.previous" leads to. A passed check
-// sets both. They outlast their roll while that build is the node's predecessor, so that a
-// roll-back also covers earlier rolls to the same release.
+// RollStep::previous_build_id and its link outlast their roll while that build is the node's
+// predecessor, so that a roll-back also covers earlier rolls to the same release.
 RollStep make_first_step(const FleetRoll& roll, const NodeInfo& node) {
   const std::optional<RollStep>& stored = node.roll_step;
   if (!stored || stored->previous_build_id != node.previous_build_id) return {.roll_id = roll.id};

@@ -79,10 +79,11 @@ struct RollStep {
   std::string problem;
   // Of that binary. It can differ between the architectures of a fleet.
   std::string build_id;
-  // Empty until the roll has told the node to upgrade.
+  // The build that "<binary_link>.previous" leads to. A passed check sets it.
   std::string previous_build_id;
   // With kUpgrading, the process that was told to. With kUpgraded, the last one that the roll has
-  // seen; another one means a crash, unless is_restart_expected.
+  // seen; another one means a crash, unless is_restart_expected. A roll-back takes only the steps
+  // that have one.
   net::ProcessId process_id;
   bool is_restart_expected = false;
   // From just before the upgrade.

@@ -491,6 +491,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     all_shards_.post_to_all([metadata](Shard& shard) { shard.apply_metadata(metadata); });
     environment_.publish_roll_order(
         control::find_roll_order(*metadata, options_.node_id, identity_.process_id));
+    const control::NodeInfo* info = metadata->find_node(options_.node_id);
+    environment_.publish_upgrade_permit(info != nullptr && info->has_upgrade_permit());
     if (!levels_ || is_releasing_) return;
     levels_->poll_shards(std::move(metadata));
     deletion_confirmer_.confirm_deletions(*agent_);

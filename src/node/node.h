@@ -36,8 +36,9 @@ class NodeEnvironment {
   virtual bool has_witnessing_predecessor() const { return false; }
   // The problems of the process and its machine.
   virtual NodeProblems list_problems() { return {}; }
-  // Follows each change of the metadata.
+  // These two follow each change of the metadata.
   virtual void publish_roll_order(const std::optional<control::RollOrder>& /*order*/) {}
+  virtual void publish_upgrade_permit(bool /*is_held*/) {}
 };
 
 // A client connection between two requests, as one process passes it to its successor.

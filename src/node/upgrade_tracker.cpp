@@ -13,7 +13,7 @@ void UpgradeTracker::record_permits(const control::ClusterMetadata& metadata, Mo
     if (period.release_time > now) period = {now, now + kReturnTimeout};
   }
   for (const NodeId id : metadata.node_summary.permit_holders) {
-    if (!metadata.find_node(id)->permit->target_build_id.empty()) periods_[id] = {};
+    if (metadata.find_node(id)->has_upgrade_permit()) periods_[id] = {};
   }
   std::erase_if(periods_, [&](const auto& entry) {
     const control::NodeInfo* node = metadata.find_node(entry.first);

@@ -126,6 +126,23 @@ TEST_F(LargeCluster, FlappingNodesSlowTheRollAndCauseNoBroadcastStorm) {
   EXPECT_EQ(cluster.call_admin(1, "upgrade.status").at("is_paused"), true);
 }
 
+TEST_F(LargeCluster, WaitingNodeAndItsPeersGetItsPermitWithoutAPoll) {
+  cluster.call_admin(1, "topic.create", {{"name", "shared"}, {"assignments", {{60, 61, 62}}}});
+  cluster.get_node(70).options.build_id = "new";
+  cluster.get_node(70).start_process();
+  cluster.wait_until_healthy();
+  ASSERT_EQ(request_permit(cluster, 60, 60).at("state"), "granted");
+  ASSERT_EQ(request_permit(cluster, 61, 61).at("state"), "waiting");
+  cluster.world.run_for(1s);
+  cluster.call_admin(60, "permit.release", {{"node_id", 60}});
+  cluster.world.run_for(10ms);
+  for (const std::uint32_t node : {61, 62}) {
+    EXPECT_TRUE(cluster.get_statistics(node).metadata->find_node(NodeId{61})->has_upgrade_permit())
+        << node;
+  }
+  EXPECT_EQ(request_permit(cluster, 61, 61).at("state"), "granted");
+}
+
 TEST_F(LargeCluster, RollMovesTheControlRoleTwice) {
   std::vector primaries{get_primary()};
   const auto run_and_record = [&](Duration duration) {

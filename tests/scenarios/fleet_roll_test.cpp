@@ -142,6 +142,24 @@ TEST(FleetRoll, SpreadsTheRacksOverTheDurationAndEndsWithTheControlPrimary) {
   EXPECT_EQ(cluster.upgrades[47].first, 1);
 }
 
+TEST(FleetRoll, WithoutADurationTakesFewerRoundsThanALargeClusterHasRacks) {
+  RollingCluster cluster(240, 24);
+  cluster.view.restart_waves =
+      std::make_shared<const RestartWaves>(plan_restart_waves(cluster.get_metadata()));
+  cluster.start_roll();
+  ASSERT_TRUE(cluster.run_until("complete", 2min));
+  std::map<Duration, std::size_t> round_sizes;
+  for (const auto& [node, time] : cluster.upgrades) ++round_sizes[time];
+  RecordProperty("round_sizes", testing::PrintToString(round_sizes));
+  EXPECT_LE(round_sizes.size(), 18);
+  std::size_t upgraded_count = 0;
+  for (const auto& [time, size] : round_sizes) {
+    EXPECT_LE(size, std::max<std::size_t>(1, upgraded_count));
+    upgraded_count += size;
+  }
+  EXPECT_EQ(cluster.upgrades.back().first, 1);
+}
+
 TEST(FleetRoll, WithoutADurationUpgradesSeveralNodesOfARackAtOnce) {
   RollingCluster cluster(120, 3);
   cluster.start_roll();

@@ -2,7 +2,6 @@
 #include "control/policy/formats.h"
 #include "control/policy/permits.h"
 #include "control/policy/roll/fleet_roll.h"
-#include "control/primary/broadcast_schedule.h"
 #include "format/support.h"
 
 namespace vrlog::control {
@@ -11,6 +10,8 @@ namespace {
 // These keep RollState within one entry.
 constexpr std::size_t kMaxBlockedBuildCount = 16;
 constexpr std::size_t kMaxTextSize = 300;
+// The node's peers are sent its permit at once. The others learn of it before any new leader.
+constexpr Duration kPermitDeliveryDelay = 50ms;
 
 FormatVersion get_newest_version(const ClusterView& view) {
   const auto& versions = view.get_metadata().node_summary.max_format_versions;
@@ -143,7 +144,7 @@ Result<Json> request_permit(ClusterView& view, const Arguments& arguments) {
       {"reason", blocker},
       // Up to 500 waiting nodes together then send at most 250 requests a second.
       {"poll_interval_ms", std::clamp<std::size_t>(4 * view.permit_requests.size(), 100, 2000)},
-      {"delivery_delay_ms", BroadcastSchedule(view).get_max_delivery_delay() / 1ms},
+      {"delivery_delay_ms", kPermitDeliveryDelay / 1ms},
       {"abort_count", abort_count}};
 }
 
@@ -162,6 +163,7 @@ Result<Json> return_permit(ClusterView& view, const Arguments& arguments) {
     return make_progress_json("the node's groups have not compared state digests");
   }
   release_upgrade_permit(view, node->id);
+  reserve_permits(view);
   return make_progress_json("");
 }
 

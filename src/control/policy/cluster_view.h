@@ -11,6 +11,8 @@
 #include "control/metadata.h"
 #include "control/options.h"
 #include "control/policy/group_classes.h"
+#include "control/policy/permit_window.h"
+#include "control/policy/restart_waves.h"
 #include "control/policy/roll/progress.h"
 #include "control/policy/topic_timers.h"
 #include "control/reports.h"
@@ -50,8 +52,15 @@ struct PermitRequest {
   MonotonicTime last_poll_time;
   std::string waiting_reason;
   std::string build_id;
+  std::string build_version;
+  // The registered process at the last poll.
+  net::ProcessId process_id;
   // `upgrade pause` stops such a request even if it is a rollback.
   bool precedes_pause = false;
+  // The node has a permit, and no reply has told it so.
+  bool is_reserved = false;
+  // No reservation is tried while this node has a permit.
+  NodeId conflicting_holder;
 };
 
 // Replicas that no node has the space for.
@@ -137,6 +146,8 @@ class ClusterView {
   std::vector<GroupClass> list_group_classes(NodeId node) const;
   // Returns the first group of each of those.
   std::vector<GroupId> list_distinct_groups(NodeId node) const;
+  // Returns the other members of those groups.
+  std::set<NodeId> list_peers(NodeId node) const;
   // Does up to max_count groups' share of the work of those calls. Returns whether more remains.
   bool classify_pending_groups(std::size_t max_count) const;
   // Returns "<topic name>/<partition>".
@@ -149,9 +160,14 @@ class ClusterView {
   // NodeId{} in the view that a node builds while it reaches no control primary.
   NodeId control_primary;
   std::map<NodeId, PermitRequest> permit_requests;
-  // In a large cluster, no upgrade gets a permit before this time.
-  MonotonicTime next_permit_time = MonotonicTime::min();
-  // The same while sessions of a large cluster are overdue or have just timed out.
+  // The next five apply only to a large cluster.
+  PermitWindow permit_window;
+  // Null outside a roll, and until they are planned.
+  std::shared_ptr<const RestartWaves> restart_waves;
+  // The waiting requests were last examined at this version and time.
+  MetadataVersion reservation_version;
+  MonotonicTime reservation_time;
+  // Sessions are overdue or have just timed out, so no upgrade gets a permit before this time.
   MonotonicTime overload_end_time = MonotonicTime::min();
   // Set while nodes are being upgraded. Only a later failure pauses the roll.
   std::optional<MonotonicTime> roll_start_time;

@@ -93,4 +93,14 @@ std::vector<GroupId> ClusterView::list_distinct_groups(NodeId node) const {
   return groups;
 }
 
+std::set<NodeId> ClusterView::list_peers(NodeId node) const {
+  std::set<NodeId> peers;
+  for (const GroupId group : list_distinct_groups(node)) {
+    for (const format::Member& member : metadata_.find_assignment(group)->membership.members) {
+      if (member.node != node) peers.insert(member.node);
+    }
+  }
+  return peers;
+}
+
 }  // namespace vrlog::control

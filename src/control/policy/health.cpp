@@ -84,8 +84,8 @@ bool is_changing_primary(const ClusterView& view, GroupId group) {
   std::size_t present_count = 0;
   for (const format::Member& member : membership.members) {
     const MonotonicTime change_time = view.get_observation(member.node).liveness_change_time;
-    const auto& permit = metadata.find_node(member.node)->permit;
-    const bool is_upgrading = permit && !permit->target_build_id.empty() && is_recent(change_time);
+    const bool is_upgrading =
+        metadata.find_node(member.node)->has_upgrade_permit() && is_recent(change_time);
     if (!view.is_up(member.node) && !is_upgrading) continue;
     ++present_count;
     first_report_time = std::min(first_report_time, change_time);

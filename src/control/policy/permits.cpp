@@ -5,16 +5,14 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "control/policy/health.h"
-#include "control/rate_limit.h"
 #include "control/text.h"
 
 namespace vrlog::control {
 namespace {
 
 constexpr Duration kRequestLifetime = 5s;
-// Each upgrade costs every control node a TLS handshake, and the primary dozens of messages.
-constexpr Duration kPermitInterval = 50ms;
-constexpr int kMaxPermitBurstCount = 25;
+// While the metadata is unchanged. Reports can end a wait too.
+constexpr Duration kReservationInterval = 50ms;
 
 // Returns true only if every group of node is known to work without it.
 bool is_voting_nowhere(const ClusterView& view, NodeId node) {
@@ -63,12 +61,13 @@ std::string find_group_blocker(const ClusterView& view, GroupId group, NodeId no
 // Until one node runs a build, one node at a time tries it.
 std::string find_canary_blocker(const ClusterMetadata& metadata, NodeId node,
                                 const std::string& build_id) {
+  if (metadata.node_summary.settled_builds.contains(build_id)) return {};
   NodeId canary;
   for (const NodeId holder : metadata.node_summary.permit_holders) {
     if (holder != node && metadata.find_node(holder)->permit->target_build_id == build_id)
       canary = holder;
   }
-  if (canary == NodeId{} || metadata.node_summary.settled_builds.contains(build_id)) return {};
+  if (canary == NodeId{}) return {};
   return fmt::format("node {} is the first to try build {:?}", canary, build_id);
 }
 
@@ -107,10 +106,37 @@ std::string find_digest_blocker(const ClusterView& view, NodeId node, const std:
   return {};
 }
 
+bool is_new_rollback(const ClusterView& view, const NodeInfo& node, const PermitRequest& request) {
+  return !request.build_id.empty() && !request.precedes_pause &&
+         is_rollback(view, node, request.build_id, request.build_version);
+}
+
+bool is_waiting_for_upgrade(const ClusterView& view, NodeId node, const PermitRequest& request) {
+  const NodeInfo& info = *view.get_metadata().find_node(node);
+  return !request.build_id.empty() && !info.permit && info.process_id == request.process_id &&
+         view.is_up(node);
+}
+
+// Returns why an upgrade that is safe must wait in a large cluster.
+std::string find_load_blocker(const ClusterView& view, NodeId node) {
+  const std::size_t upgrade_count = view.permit_window.count_upgrades();
+  if (view.permit_window.is_full())
+    return "as many nodes are upgrading as the load of the cluster allows";
+  const auto is_other_waiting = [&](const auto& entry) {
+    return entry.first != node && is_waiting_for_upgrade(view, entry.first, entry.second);
+  };
+  // Its successor would have to learn of the waiting nodes again.
+  if (node == view.control_primary && upgrade_count > 0 &&
+      std::ranges::any_of(view.permit_requests, is_other_waiting))
+    return "the control primary follows the other nodes that wait";
+  return {};
+}
+
 std::string find_permit_blocker(const ClusterView& view, const NodeInfo& node,
-                                const std::string& build_id, const std::string& build_version,
-                                bool is_exempt_from_pause) {
+                                const PermitRequest& request) {
   const ClusterMetadata& metadata = view.get_metadata();
+  const std::string& build_id = request.build_id;
+  const bool is_exempt_from_pause = build_id.empty() || is_new_rollback(view, node, request);
   if (const auto blocked = metadata.roll.blocked_builds.find(build_id);
       blocked != metadata.roll.blocked_builds.end()) {
     return fmt::format("build {:?} is blocked until `vrlog upgrade resume`: {}", build_id,
@@ -123,15 +149,60 @@ std::string find_permit_blocker(const ClusterView& view, const NodeInfo& node,
   }
   if (!is_exempt_from_pause && view.now < view.overload_end_time)
     return "some nodes answer the control primary late";
-  if (!build_id.empty() && !is_rollback(view, node, build_id, build_version)) {
+  if (!build_id.empty() && !is_rollback(view, node, build_id, request.build_version)) {
     if (std::string blocker = find_digest_blocker(view, node.id, build_id); !blocker.empty())
       return blocker;
   }
   if (std::string blocker = find_restart_blocker(view, node.id); !blocker.empty()) return blocker;
   if (build_id.empty()) return {};
-  if (view.is_large() && view.now < view.next_permit_time)
-    return fmt::format("at most {} nodes a second start an upgrade", 1s / kPermitInterval);
+  if (view.is_large() && !request.is_reserved) {
+    if (std::string blocker = find_load_blocker(view, node.id); !blocker.empty()) return blocker;
+  }
   return find_canary_blocker(metadata, node.id, build_id);
+}
+
+void store_permit(ClusterView& view, NodeId node, const std::string& build_id) {
+  log_info("event=permit_granted node={} target_build_id={:?}", node, build_id);
+  if (!build_id.empty()) view.permit_window.record_grant(node, view.now);
+  view.change_node(node, [&](NodeInfo& changed) {
+    changed.permit = {.process_id = changed.process_id, .target_build_id = build_id};
+  });
+}
+
+void end_permit(ClusterView& view, NodeId node) {
+  if (!has_permit(view.get_metadata(), node)) return;
+  log_info("event=permit_released node={}", node);
+  view.permit_window.record_release(node);
+  view.change_node(node, [](NodeInfo& info) {
+    info.permit.reset();
+    info.is_draining = false;
+  });
+}
+
+void end_upgrade_permit(ClusterView& view, NodeId node) {
+  const NodeInfo& info = *view.get_metadata().find_node(node);
+  if (!info.is_draining || !info.permit) return end_permit(view, node);
+  if (!info.has_upgrade_permit()) return;
+  view.permit_window.record_release(node);
+  // The drain passes to the process that serves the node now, and ends with the next one.
+  view.change_node(node,
+                   [](NodeInfo& changed) { changed.permit = {.process_id = changed.process_id}; });
+}
+
+// Returns a permit holder in a group of node that has no further spare member, or NodeId{}.
+NodeId find_conflicting_holder(const ClusterView& view, NodeId node) {
+  const ClusterMetadata& metadata = view.get_metadata();
+  for (const GroupId group : view.list_distinct_groups(node)) {
+    const std::vector<format::Member>& members =
+        metadata.find_assignment(group)->membership.members;
+    std::size_t holder_count = 0;
+    for (const format::Member& member : members) {
+      if (has_permit(metadata, member.node) &&
+          ++holder_count == count_spare_members(members.size()))
+        return member.node;
+    }
+  }
+  return {};
 }
 
 // Primaries need a moment to report that the previous process has left.
@@ -149,8 +220,10 @@ bool has_permit_ended(const ClusterView& view, const NodeInfo& node) {
   if (!view.is_up(node.id)) return false;
   if (node.process_id == node.permit->process_id) {
     const auto request = view.permit_requests.find(node.id);
-    return !node.is_draining && request != view.permit_requests.end() &&
-           view.now - request->second.last_poll_time > view.options.permit_timeout;
+    if (request == view.permit_requests.end()) return false;
+    const Duration silence = view.now - request->second.last_poll_time;
+    return request->second.is_reserved ? silence > kRequestLifetime
+                                       : !node.is_draining && silence > view.options.permit_timeout;
   }
   // The next restart would send the clients to a node that they cannot reach yet.
   if (list_node_problems(view, node.id).contains(NodeProblem::kNewAddress)) return false;
@@ -189,10 +262,20 @@ void update_automatic_pause(ClusterView& view) {
 
 }  // namespace
 
+bool needs_restart_waves(const ClusterView& view) {
+  const std::optional<FleetRoll>& roll = view.get_metadata().roll.fleet_roll;
+  return view.is_large() && (view.permit_requests.size() > 1 || (roll && roll->is_active()));
+}
+
+std::size_t get_restart_wave(const ClusterView& view, NodeId node) {
+  if (!view.restart_waves) return 0;
+  const auto found = view.restart_waves->find(node);
+  return found != view.restart_waves->end() ? found->second : 0;
+}
+
 void record_process_activity(ClusterView& view, NodeId node) {
-  const std::optional<RestartPermit>& permit = view.get_metadata().find_node(node)->permit;
   // During a takeover, the predecessor sends heartbeats while its successor already replicates.
-  if (permit && !permit->target_build_id.empty()) return;
+  if (view.get_metadata().find_node(node)->has_upgrade_permit()) return;
   if (view.get_mismatched_groups().empty()) {
     view.nodes_heard_during_mismatch.erase(node);
   } else {
@@ -230,34 +313,70 @@ std::string find_move_blocker(const ClusterView& view, const Move& move) {
                      view.format_group(move.group), join_values(holders, ", "));
 }
 
+// This skips the nodes that are unlikely to get a permit. Their polls examine every rule.
+void reserve_permits(ClusterView& view) {
+  const ClusterMetadata& metadata = view.get_metadata();
+  if (!view.restart_waves || view.permit_window.is_full() || !metadata.roll.pause_reason.empty() ||
+      !view.get_mismatched_groups().empty() || view.now < view.overload_end_time ||
+      (metadata.version == view.reservation_version &&
+       view.now - view.reservation_time < kReservationInterval))
+    return;
+  std::vector<std::pair<std::size_t, NodeId>> candidates;
+  for (const auto& [node, request] : view.permit_requests) {
+    if ((request.conflicting_holder == NodeId{} ||
+         !has_permit(metadata, request.conflicting_holder)) &&
+        metadata.node_summary.settled_builds.contains(request.build_id) &&
+        is_waiting_for_upgrade(view, node, request))
+      candidates.emplace_back(get_restart_wave(view, node), node);
+  }
+  std::ranges::sort(candidates);
+  for (const auto& [wave, node] : candidates) {
+    if (view.permit_window.is_full()) break;
+    PermitRequest& request = view.permit_requests.at(node);
+    request.conflicting_holder = find_conflicting_holder(view, node);
+    if (request.conflicting_holder != NodeId{} ||
+        !find_permit_blocker(view, *metadata.find_node(node), request).empty())
+      continue;
+    request.is_reserved = true;
+    request.waiting_reason.clear();
+    store_permit(view, node, request.build_id);
+  }
+  view.reservation_version = metadata.version;
+  view.reservation_time = view.now;
+}
+
 std::string acquire_permit(ClusterView& view, NodeId node, const std::string& target_build_id,
                            const std::string& target_build_version) {
-  const NodeInfo& info = *view.get_metadata().find_node(node);
-  if (info.state == NodeState::kDecommissioned) return {};
+  if (view.get_metadata().find_node(node)->state == NodeState::kDecommissioned) return {};
   if (!target_build_id.empty()) record_process_activity(view, node);
   if (!target_build_id.empty() && !view.roll_start_time) view.roll_start_time = view.now;
-  // A drain shares the permit of a running upgrade.
-  const bool is_held = info.permit && info.permit->process_id == info.process_id &&
-                       (target_build_id.empty() || info.permit->target_build_id == target_build_id);
+  // The nodes that wait precede this one.
+  reserve_permits(view);
   PermitRequest& request = view.permit_requests[node];
-  if (request.build_id != target_build_id) request = {.build_id = target_build_id};
-  const bool is_new_rollback = !target_build_id.empty() && !request.precedes_pause &&
-                               is_rollback(view, info, target_build_id, target_build_version);
-  const bool is_exempt_from_pause = target_build_id.empty() || is_new_rollback;
-  std::string blocker = is_held ? find_restart_blocker(view, node)
-                                : find_permit_blocker(view, info, target_build_id,
-                                                      target_build_version, is_exempt_from_pause);
-  request.last_poll_time = view.now;
-  request.waiting_reason = blocker;
-  if (!is_held && blocker.empty()) {
-    charge_event(view.next_permit_time, view.now, kPermitInterval, kMaxPermitBurstCount);
-    if (is_new_rollback) view.rolled_back_builds.insert(info.build_id);
-    log_info("event=permit_granted node={} target_build_id={:?}", node, target_build_id);
-    view.change_node(node, [&](NodeInfo& changed) {
-      changed.permit = {.process_id = changed.process_id, .target_build_id = target_build_id};
-    });
+  if (request.build_id != target_build_id) {
+    if (request.is_reserved) end_upgrade_permit(view, node);
+    request = {.build_id = target_build_id};
   }
-  return blocker;
+  const std::shared_ptr<const NodeInfo> info = view.get_metadata().nodes.at(node);
+  request.build_version = target_build_version;
+  request.process_id = info->process_id;
+  request.last_poll_time = view.now;
+  // A drain shares the permit of a running upgrade.
+  const bool is_held =
+      info->permit && info->permit->process_id == info->process_id &&
+      (target_build_id.empty() || info->permit->target_build_id == target_build_id);
+  if (is_held && !request.is_reserved)
+    return request.waiting_reason = find_restart_blocker(view, node);
+  // What has happened since a reservation can still prevent the restart.
+  request.waiting_reason = find_permit_blocker(view, *info, request);
+  const bool was_reserved = std::exchange(request.is_reserved, false);
+  if (request.waiting_reason.empty()) {
+    if (is_new_rollback(view, *info, request)) view.rolled_back_builds.insert(info->build_id);
+    if (!is_held) store_permit(view, node, target_build_id);
+  } else if (was_reserved) {
+    end_upgrade_permit(view, node);
+  }
+  return request.waiting_reason;
 }
 
 bool awaits_digests(const ClusterView& view, const NodeInfo& node, const std::string& build_id) {
@@ -268,27 +387,17 @@ bool awaits_digests(const ClusterView& view, const NodeInfo& node, const std::st
 
 void release_permit(ClusterView& view, NodeId node) {
   view.permit_requests.erase(node);
-  if (!has_permit(view.get_metadata(), node)) return;
-  log_info("event=permit_released node={}", node);
-  view.change_node(node, [](NodeInfo& info) {
-    info.permit.reset();
-    info.is_draining = false;
-  });
+  end_permit(view, node);
 }
 
 void release_upgrade_permit(ClusterView& view, NodeId node) {
-  const NodeInfo& info = *view.get_metadata().find_node(node);
-  if (!info.is_draining || !info.permit) return release_permit(view, node);
   view.permit_requests.erase(node);
-  if (info.permit->target_build_id.empty()) return;
-  // The drain passes to the process that serves the node now, and ends with the next one.
-  view.change_node(node,
-                   [](NodeInfo& changed) { changed.permit = {.process_id = changed.process_id}; });
+  end_upgrade_permit(view, node);
 }
 
 void release_drain_permit(ClusterView& view, NodeId node) {
   const NodeInfo& info = *view.get_metadata().find_node(node);
-  if (info.permit && !info.permit->target_build_id.empty()) {
+  if (info.has_upgrade_permit()) {
     if (info.is_draining)
       view.change_node(node, [](NodeInfo& changed) { changed.is_draining = false; });
     return;
@@ -315,6 +424,8 @@ void advance_roll(ClusterView& view) {
   if (metadata.roll.pause_reason.empty()) view.rolled_back_builds.clear();
   if (view.permit_requests.empty()) view.roll_start_time.reset();
   update_automatic_pause(view);
+  reserve_permits(view);
+  view.permit_window.adjust_limit(view.now, /*is_rolling=*/!view.permit_requests.empty());
 }
 
 }  // namespace vrlog::control

@@ -11,6 +11,15 @@ namespace vrlog::control {
 std::string acquire_permit(ClusterView& view, NodeId node, const std::string& target_build_id,
                            const std::string& target_build_version = {});
 
+// The polls of many nodes are seconds apart, and their order is random. With view.restart_waves, a
+// waiting node therefore gets its permit when its wave is due. It finds that in the metadata, and
+// claims it with acquire_permit.
+void reserve_permits(ClusterView& view);
+// Whether several nodes of a large cluster are being upgraded, so that their order matters.
+bool needs_restart_waves(const ClusterView& view);
+// Returns 0 without view.restart_waves.
+std::size_t get_restart_wave(const ClusterView& view, NodeId node);
+
 // For each heartbeat and permit request of the registered process of node. A successor can cause a
 // mismatch before it registers, so only these show that the registered build has run during one.
 void record_process_activity(ClusterView& view, NodeId node);
@@ -31,8 +40,8 @@ void release_drain_permit(ClusterView& view, NodeId node);
 
 std::vector<NodeId> list_permit_holders(const ClusterMetadata& metadata);
 
-// Ends permits that are used or expired, pauses a roll when another node fails, and resumes it when
-// that node is back.
+// Ends permits that are used or expired, and reserves those for which nodes of a large cluster
+// wait. Pauses a roll when another node fails, and resumes it when that node is back.
 void advance_roll(ClusterView& view);
 
 }  // namespace vrlog::control

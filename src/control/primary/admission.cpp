@@ -105,7 +105,7 @@ void register_process(ClusterView& view, const NodeRegistration& node) {
   registration = node;
   info.registration_version = view.get_metadata().version + 1;
   // A drain waits for a restart of the machine, and the processes of an upgrade are none.
-  if (!info.permit || info.permit->target_build_id.empty()) info.is_draining = false;
+  if (!info.has_upgrade_permit()) info.is_draining = false;
   view.change_metadata({.nodes = {info}});
 }
 

@@ -9,7 +9,6 @@ namespace {
 // the CPU that they take: 200 ms at 1,000 nodes.
 constexpr Duration kUrgentIntervalPerSession = 200us;
 constexpr Duration kDeferredIntervalPerSession = 1ms;
-constexpr Duration kTransmissionDelay = 50ms;
 constexpr int kMaxBurstCount = 3;
 // The loss of a rack needs one broadcast for its nodes and a few for their groups' new leaders.
 constexpr Duration kFailureInterval = 5s;
@@ -32,7 +31,7 @@ bool is_urgent(const MetadataDelta& delta) {
 
 bool BroadcastSchedule::is_upgrading(NodeId node) const {
   const NodeInfo* info = view_.get_metadata().find_node(node);
-  return info != nullptr && info->permit && !info->permit->target_build_id.empty();
+  return info != nullptr && info->has_upgrade_permit();
 }
 
 void BroadcastSchedule::record_deltas(const std::vector<MetadataDelta>& deltas) {
@@ -57,12 +56,6 @@ void BroadcastSchedule::record_leader_change(NodeId previous_leader, const Leade
   const bool has_returned = view_.is_up(previous_leader) && assignment != nullptr &&
                             assignment->target_nodes.front() == leader.leader;
   if (!has_returned) record_failure();
-}
-
-Duration BroadcastSchedule::get_max_delivery_delay() const {
-  return kTransmissionDelay +
-         (view_.is_large() ? 2 * view_.options.heartbeat_interval
-                           : kDeferredIntervalPerSession * std::ssize(view_.get_metadata().nodes));
 }
 
 void BroadcastSchedule::record_broadcast(MonotonicTime now, std::size_t session_count) {

@@ -23,8 +23,6 @@ class BroadcastSchedule {
   // Whether each node gets the next broadcast as the answer to a heartbeat, at no cost in packets.
   bool should_piggyback() const { return is_deferred() && view_.is_large(); }
   MonotonicTime get_due_time() const { return is_deferred() ? deferred_time_ : urgent_time_; }
-  // Returns how long a deferred change takes to reach every node.
-  Duration get_max_delivery_delay() const;
   void record_broadcast(MonotonicTime now, std::size_t session_count);
 
  private:

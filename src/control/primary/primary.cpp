@@ -223,9 +223,22 @@ void Primary::classify_groups() {
   if (is_classifying_) loop_.post_task(lifetime_.guard_callback([this] { classify_groups(); }));
 }
 
+void Primary::update_restart_waves() {
+  if (!needs_restart_waves(view_)) return view_.restart_waves.reset();
+  if (view_.restart_waves || std::exchange(is_planning_waves_, true)) return;
+  reader_.submit_job_without_groups([this](const ClusterView& copy) -> Task {
+    return [this,
+            waves = std::make_shared<const RestartWaves>(plan_restart_waves(copy.get_metadata()))] {
+      view_.restart_waves = waves;
+      is_planning_waves_ = false;
+    };
+  });
+}
+
 void Primary::supervise_cluster() {
   if (!is_classifying_) classify_groups();
   store_decoy_key(view_);
+  update_restart_waves();
   advance_roll(view_);
   advance_topic_lifecycles(view_);
   // Plans need the reports of all nodes that are up.
@@ -273,8 +286,11 @@ void Primary::propose_changes() {
   std::vector<vsr::ProposalCallback> waiters;
   if (!view_.has_changes()) waiters.swap(commit_waiters_);
   const bool is_split = std::exchange(is_partly_proposed_, view_.has_changes());
-  auto record_deltas = lifetime_.guard_callback(
-      [this, deltas = command.deltas] { broadcasts_.record_deltas(deltas); });
+  auto record_deltas =
+      lifetime_.guard_callback([this, deltas = command.deltas](vsr::Outcome outcome) {
+        broadcasts_.record_deltas(deltas);
+        if (outcome == vsr::Outcome::kCompleted) announce_node_changes(deltas);
+      });
   auto continue_proposing = lifetime_.guard_callback([this] {
     is_proposal_scheduled_ = false;
     schedule_broadcast();
@@ -283,7 +299,7 @@ void Primary::propose_changes() {
   auto on_outcome = [waiters = std::move(waiters), has_command, is_split,
                      record_deltas = std::move(record_deltas),
                      continue_proposing](vsr::Outcome outcome) mutable {
-    record_deltas();
+    record_deltas(outcome);
     if (is_split && outcome == vsr::Outcome::kNotExecuted) outcome = vsr::Outcome::kUnknown;
     for (vsr::ProposalCallback& waiter : waiters) waiter(outcome);
     // Later deltas depend on a command, so none may follow one that failed. The view is ending.

@@ -70,6 +70,8 @@ class Primary {
     std::size_t leader_frame_count = 0;
     // Updates that wait for the node's next heartbeat, oldest first.
     std::vector<Buffer> pending_frames;
+    // The deltas up to this version have been sent ahead of their broadcast.
+    MetadataVersion early_version;
   };
 
   // A process that wants the node ID of one that may still run.
@@ -95,7 +97,8 @@ class Primary {
   void send_pending_frames(Session& session);
   void broadcast_update();
   void send_deferred_deltas(NodeId node);
-  void announce_process_to_peers(NodeId node);
+  void announce_node_changes(const std::vector<MetadataDelta>& deltas);
+  void send_deltas_early(const std::set<NodeId>& nodes);
 
   void refresh_view() {
     view_.now = loop_.get_monotonic_time();
@@ -111,6 +114,7 @@ class Primary {
   void start_pending_branch();
   void confirm_quorum();
   void supervise_cluster();
+  void update_restart_waves();
   // Spreads over several iterations what the next permit would otherwise do at once.
   void classify_groups();
   // Reports kCompleted once all changes made so far are committed under this primary.
@@ -169,6 +173,7 @@ class Primary {
                                               std::move(operation.on_reply));
                                }};
   bool is_classifying_ = false;
+  bool is_planning_waves_ = false;
   PlacementPlanner planner_{
       loop_, view_,
       [this] { return has_quorum() && !history_guard_.is_behind() && !observation_start_time_; },

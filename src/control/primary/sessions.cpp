@@ -76,7 +76,6 @@ void Primary::handle_register(Sender sender, const Register& request) {
     if (outcome != vsr::Outcome::kCompleted) return mark_down(node);
     schedule_session_start(node, session_id);
     schedule_broadcast();
-    if (is_new_process) announce_process_to_peers(node);
   }));
 }
 
@@ -184,7 +183,11 @@ bool Primary::handle_heartbeat(Sender sender, const Heartbeat& heartbeat) {
                                 heartbeat.changes.node.volumes)
            .empty())
     return false;
-  session->last_heard_time = view_.now;
+  // A heartbeat with news is sent before it is due.
+  const Duration delay = view_.now - std::exchange(session->last_heard_time, view_.now) -
+                         view_.options.heartbeat_interval;
+  if (delay >= Duration{} && !has_permit(view_.get_metadata(), sender.node))
+    view_.permit_window.record_heartbeat_delay(delay);
   timeouts_.record_activity(sender.node);
   merge_reports(sender.node, heartbeat.changes);
   record_process_activity(view_, sender.node);
@@ -318,27 +321,46 @@ void Primary::schedule_broadcast() {
 
 // A node finishes an admin call only once it has the metadata of the reply.
 void Primary::send_deferred_deltas(NodeId node) {
-  const auto session = sessions_.find(node);
-  if (session == sessions_.end() || !session->second.is_started) return;
-  if (broadcasts_.is_deferred() && broadcast_version_ != state_.get_metadata().version) {
-    session->second.pending_frames.push_back(
-        transport_.encode_frame(Update{.deltas = state_.list_deltas(broadcast_version_)},
-                                state_.get_metadata().get_format_version()));
-  }
-  send_pending_frames(session->second);
+  if (broadcasts_.is_deferred()) return send_deltas_early({node});
+  if (const auto session = sessions_.find(node); session != sessions_.end())
+    send_pending_frames(session->second);
 }
 
-// The permit of node ends unless its groups soon report that they compare digests with its build.
-void Primary::announce_process_to_peers(NodeId node) {
-  if (!broadcasts_.is_deferred()) return;
-  std::set<NodeId> peers;
-  for (const GroupId group : view_.list_distinct_groups(node)) {
-    for (const format::Member& member :
-         view_.get_metadata().find_assignment(group)->membership.members) {
-      if (member.node != node) peers.insert(member.node);
+// A node acts on its own permit and roll step. Its peers must have the permit before they get its
+// primaries. That permit ends unless they soon report that they compare digests with its new build.
+void Primary::announce_node_changes(const std::vector<MetadataDelta>& deltas) {
+  std::set<NodeId> receivers;
+  for (const MetadataDelta& delta : deltas) {
+    for (const NodeInfo& node : delta.nodes) {
+      if (node.has_upgrade_permit() || node.roll_step) receivers.insert(node.id);
+      if (node.has_upgrade_permit() ||
+          (node.registration_version == delta.version && broadcasts_.is_deferred()))
+        receivers.merge(view_.list_peers(node.id));
     }
   }
-  for (const NodeId peer : peers) send_deferred_deltas(peer);
+  send_deltas_early(receivers);
+}
+
+void Primary::send_deltas_early(const std::set<NodeId>& nodes) {
+  const ClusterMetadata& metadata = state_.get_metadata();
+  // By the version that precedes their first delta.
+  std::map<MetadataVersion, Buffer> frames;
+  for (const NodeId node : nodes) {
+    const auto found = sessions_.find(node);
+    if (found == sessions_.end() || !found->second.is_started) continue;
+    Session& session = found->second;
+    const MetadataVersion version =
+        std::max(broadcast_version_, std::exchange(session.early_version, metadata.version));
+    if (version < metadata.version) {
+      const auto [frame, is_new] = frames.try_emplace(version);
+      if (is_new) {
+        frame->second = transport_.encode_frame(Update{.deltas = state_.list_deltas(version)},
+                                                metadata.get_format_version());
+      }
+      session.pending_frames.push_back(frame->second);
+    }
+    send_pending_frames(session);
+  }
 }
 
 void Primary::send_pending_frames(Session& session) {

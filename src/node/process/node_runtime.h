@@ -12,10 +12,12 @@
 #include "node/node.h"
 #include "node/process/certificate_monitor.h"
 #include "node/process/loop_threads.h"
-#include "node/process/roll_mailbox.h"
+#include "node/process/mailbox.h"
 #include "node/process/witness_directory.h"
 
 namespace vrlog::node {
+
+using RollMailbox = Mailbox<std::optional<control::RollOrder>>;
 
 // A Node with its shard threads and admin server. The main thread drives it with blocking calls.
 class NodeRuntime final : private NodeEnvironment {
@@ -56,6 +58,8 @@ class NodeRuntime final : private NodeEnvironment {
   const NodeConfig& get_config() const { return config_; }
   io::ListenerTable& get_listeners() { return *listeners_; }
   RollMailbox& get_roll_mailbox() { return roll_mailbox_; }
+  // Has whether the node holds the permit of an upgrade.
+  Mailbox<bool>& get_permit_mailbox() { return permit_mailbox_; }
 
  private:
   io::VolatileMemory& get_volatile_memory() override { return volatile_memory_; }
@@ -63,8 +67,9 @@ class NodeRuntime final : private NodeEnvironment {
   bool has_witnessing_predecessor() const override { return has_predecessor_; }
   NodeProblems list_problems() override { return list_process_problems(); }
   void publish_roll_order(const std::optional<control::RollOrder>& order) override {
-    roll_mailbox_.publish_order(order);
+    roll_mailbox_.publish_value(order);
   }
+  void publish_upgrade_permit(bool is_held) override { permit_mailbox_.publish_value(is_held); }
   Result<std::unique_ptr<io::EventLoop>> create_volume_loop(io::EventLoop& loop) override;
   Result<> create_node();
   void stop_threads();
@@ -83,6 +88,7 @@ class NodeRuntime final : private NodeEnvironment {
   io::LoopOptions loop_options_;
   CertificateMonitor certificate_monitor_{config_};
   RollMailbox roll_mailbox_;
+  Mailbox<bool> permit_mailbox_;
   LoopThreads loops_;
   std::unique_ptr<Node> node_;
   std::unique_ptr<AdminServer> admin_server_;

@@ -17,7 +17,7 @@ class RestartPermit {
   Result<std::optional<std::string>> request_permit(const ChannelHello& target);
   // The delay before the next request_permit.
   Duration get_poll_interval() const { return poll_interval_; }
-  // How long the other nodes need to learn of the granted permit.
+  // How long the peers need to learn of the granted permit.
   Duration get_delivery_delay() const { return delivery_delay_; }
   // Ends the permit or the request, if this object made one.
   void withdraw_request();

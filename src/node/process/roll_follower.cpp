@@ -19,7 +19,7 @@ class RollRequester final : public UpgradeRequester {
       : mailbox_(mailbox), order_(std::move(order)) {}
 
   int get_descriptor() const override { return -1; }
-  bool is_still_requested() override { return mailbox_.get_order() == order_; }
+  bool is_still_requested() override { return mailbox_.get_value() == order_; }
   bool requires_control_group() const override { return true; }
   void report_progress(const UpgradeProgress& /*progress*/) override {}
   void report_failure(const Error& error) override { failure_ = error; }
@@ -45,7 +45,7 @@ nlohmann::json make_problem_report(const Error& error) { return {{"problem", err
 }  // namespace
 
 Result<bool> RollFollower::follow_order() {
-  const std::optional<RollOrder> order = process_.runtime.get_roll_mailbox().take_order();
+  const std::optional<RollOrder> order = process_.runtime.get_roll_mailbox().take_value();
   const bool is_new = std::exchange(last_order_, order) != order;
   if (!order || (!is_new && get_current_time() < retry_time_) ||
       (order->state != StepState::kUnchecked && order->state != StepState::kUpgrading))
@@ -99,7 +99,7 @@ Result<bool> RollFollower::run_step(const RollOrder& order, const std::string& b
 }
 
 void RollFollower::announce_stop() {
-  const std::optional<RollOrder> order = process_.runtime.get_roll_mailbox().get_order();
+  const std::optional<RollOrder> order = process_.runtime.get_roll_mailbox().get_value();
   if (order && order->state == StepState::kUpgraded) send_report(*order, {{"is_stopping", true}});
 }
 

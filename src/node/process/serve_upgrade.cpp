@@ -123,10 +123,12 @@ class Upgrade {
   }
 
   // Neither the command nor the waiting successor sends anything, so input means that it has ended.
-  Result<> check_not_cancelled(Duration wait_time = {}) {
+  // Input on wakeup_descriptor only ends the wait.
+  Result<> check_not_cancelled(Duration wait_time = {}, int wakeup_descriptor = -1) {
     const int successor = successor_ ? successor_->get_channel().get_descriptor() : -1;
-    const int ready = wait_until_readable(
-        {requester_.get_descriptor(), successor, process_.signals.get_descriptor()}, wait_time);
+    const int ready = wait_until_readable({requester_.get_descriptor(), successor,
+                                           process_.signals.get_descriptor(), wakeup_descriptor},
+                                          wait_time);
     if (process_.signals.is_stop_requested()) return make_cancellation("the node is stopping");
     if (!requester_.is_still_requested()) return make_cancellation("the roll has withdrawn it");
     if (ready < 0) return {};
@@ -145,10 +147,13 @@ class Upgrade {
                           *obstacle);
       }
       report_progress("waiting for a restart permit: " + *obstacle);
-      TRY(check_not_cancelled(permit_.get_poll_interval()));
+      // The control primary of a large cluster reserves the permit between two requests.
+      Mailbox<bool>& reservation = runtime_.get_permit_mailbox();
+      TRY(check_not_cancelled(permit_.get_poll_interval(), reservation.get_descriptor()));
+      reservation.take_value();
       runtime_.reload_certificates(process_.signals.take_reload_request());
     }
-    // A node that saw the handovers before the permit would send producers to the new primaries.
+    // A peer that saw the handovers before the permit would send producers to the new primaries.
     return check_not_cancelled(permit_.get_delivery_delay());
   }
 

@@ -33,22 +33,6 @@ TEST(Permits, RollAFleetInFewRoundsWithAMajorityInEveryGroup) {
   EXPECT_EQ(round_sizes.front(), 1);
 }
 
-TEST(Permits, LimitTheRateOfUpgrades) {
-  ModelCluster cluster(200, 24);
-  cluster.start_node(4, "new");
-  const auto count_permits = [&] {
-    for (std::uint32_t node = 5; node <= 200; ++node)
-      acquire_permit(cluster.view, NodeId{node}, "new", "");
-    return list_permit_holders(cluster.get_metadata()).size();
-  };
-  EXPECT_EQ(count_permits(), 25);
-  EXPECT_THAT(request_permit(cluster, 200), ContainsText("at most 20 nodes a second"));
-  cluster.view.now += 1s;
-  EXPECT_EQ(count_permits(), 45);
-  // A drain has no target build.
-  EXPECT_EQ(acquire_permit(cluster.view, NodeId{200}, "", ""), "");
-}
-
 TEST(Permits, EndOnlyWhenTheNextProcessIsInSync) {
   ModelCluster cluster(3, 3);
   ASSERT_EQ(request_permit(cluster, 3)["state"], "granted");

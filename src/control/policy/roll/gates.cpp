@@ -98,7 +98,7 @@ void check_upgrading_node(ClusterView& view, const Participant& participant) {
   RollStep step = participant.step;
   const RollState& state = view.get_metadata().roll;
   const bool has_successor = node.process_id != step.process_id && node.build_id == step.build_id;
-  const bool has_begun = has_successor || participant.has_upgrade_permit();
+  const bool has_begun = has_successor || participant.node->has_upgrade_permit();
   if (const auto blocked = state.blocked_builds.find(step.build_id);
       blocked != state.blocked_builds.end()) {
     pause_roll(view, fmt::format("build {} is blocked: {}", step.build_id, blocked->second));

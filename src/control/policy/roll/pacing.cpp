@@ -32,47 +32,63 @@ bool can_start(const ClusterView& view, const Participant& participant) {
   return participant.step.state == StepState::kChecked && view.is_up(participant.node->id);
 }
 
-// One rack follows another, so that the majority of each group keeps the old release for as long
+// Racks can be far more than the waves that a roll needs.
+bool follows_waves(const ClusterView& view, const FleetRoll& roll) {
+  return roll.duration_ms == 0 && view.restart_waves != nullptr;
+}
+
+// The nodes of one batch rarely share a group. It is a wave or a rack.
+using Batch = std::pair<std::size_t, std::string_view>;
+
+Batch get_batch(const ClusterView& view, const FleetRoll& roll, const NodeInfo& node) {
+  return follows_waves(view, roll) ? Batch(get_restart_wave(view, node.id), "")
+                                   : Batch(0, node.rack);
+}
+
+// One batch follows another, so that the majority of each group keeps the old release for as long
 // as possible. The same holds for the control group, whose primary decides whether to pause.
 std::vector<const Participant*> list_candidates(const ClusterView& view, const FleetRoll& roll,
                                                 std::span<const Participant> participants) {
-  std::set<std::string_view> started_racks;
+  std::set<Batch> started_batches;
   std::vector<const Participant*> candidates;
   for (const Participant& participant : participants) {
     if (participant.step.state >= StepState::kUpgrading)
-      started_racks.insert(participant.node->rack);
+      started_batches.insert(get_batch(view, roll, *participant.node));
     if (can_start(view, participant)) candidates.push_back(&participant);
   }
   std::ranges::sort(candidates, {}, [&](const Participant* candidate) {
     const NodeInfo& node = *candidate->node;
+    const Batch batch = get_batch(view, roll, node);
     // Its samples would show nothing about the release.
     const bool is_poor_canary = roll.phase == RollPhase::kCanary &&
                                 (view.get_observation(node.id).report.records_per_second == 0 ||
                                  list_node_problems(view, node.id).contains(NodeProblem::kSlow));
     return std::tuple(view.roll_progress.postponed_nodes.contains(node.id),
                       is_control_member(view, node.id), node.id == view.control_primary,
-                      is_poor_canary, !started_racks.contains(node.rack),
-                      std::string_view(node.rack), node.id);
+                      is_poor_canary, !started_batches.contains(batch), batch, node.id);
   });
   return candidates;
 }
 
 // The count at most doubles with each round, which limits what a late defect reaches.
-std::size_t get_concurrency_limit(const FleetRoll& roll,
+std::size_t get_concurrency_limit(const ClusterView& view, const FleetRoll& roll,
                                   std::span<const Participant> participants) {
-  if (roll.is_roll_back()) return kMaxConcurrentCount;
+  // PermitWindow then limits the load.
+  const std::size_t max_count = follows_waves(view, roll) ? SIZE_MAX : kMaxConcurrentCount;
+  if (roll.is_roll_back()) return max_count;
   if (roll.phase == RollPhase::kCanary) return 1;
   return std::clamp<std::size_t>(std::ranges::count_if(participants, &Participant::is_finished), 1,
-                                 kMaxConcurrentCount);
+                                 max_count);
 }
 
-// find_restart_blocker knows only of the nodes that have their permits. Those of one rack rarely
-// share a group, so they need not wait for that.
-bool can_run_beside(const ClusterView& view, const Participant& candidate,
+// find_restart_blocker knows only of the nodes that have their permits. Those of one batch need
+// not wait for that.
+bool can_run_beside(const ClusterView& view, const FleetRoll& roll, const Participant& candidate,
                     std::span<const Participant* const> running) {
   return std::ranges::all_of(running, [&](const Participant* other) {
     return !is_control_member(view, candidate.node->id) &&
-           (other->node->rack == candidate.node->rack || other->has_upgrade_permit());
+           (get_batch(view, roll, *other->node) == get_batch(view, roll, *candidate.node) ||
+            other->node->has_upgrade_permit());
   });
 }
 
@@ -144,12 +160,13 @@ std::string start_due_nodes(ClusterView& view, FleetRoll& roll,
   if (running.empty() &&
       std::ranges::none_of(participants, std::bind_front(can_start, std::cref(view))))
     return describe_remaining_nodes(view, roll, participants);
-  const std::size_t limit = get_concurrency_limit(roll, participants);
+  const std::size_t limit = get_concurrency_limit(view, roll, participants);
   std::vector<const Participant*> candidates;
   if (is_due() && running.size() < limit) candidates = list_candidates(view, roll, participants);
   std::size_t remaining_count = candidates.size();
   for (const Participant* candidate : candidates) {
-    if (!is_due() || running.size() >= limit || !can_run_beside(view, *candidate, running)) break;
+    if (!is_due() || running.size() >= limit || !can_run_beside(view, roll, *candidate, running))
+      break;
     const NodeId node = candidate->node->id;
     if (const std::string blocker = find_restart_blocker(view, node); !blocker.empty()) {
       if (!running.empty()) break;

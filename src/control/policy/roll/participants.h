@@ -14,13 +14,14 @@ struct Participant {
   std::shared_ptr<const NodeInfo> node;
   RollStep step;
 
-  bool has_upgrade_permit() const { return node->permit && !node->permit->target_build_id.empty(); }
   // The permit outlasts the takeover until the node's groups have compared digests.
   bool is_in_progress() const {
     return step.state == StepState::kUpgrading ||
-           (step.state == StepState::kUpgraded && has_upgrade_permit());
+           (step.state == StepState::kUpgraded && node->has_upgrade_permit());
   }
-  bool is_finished() const { return step.state == StepState::kUpgraded && !has_upgrade_permit(); }
+  bool is_finished() const {
+    return step.state == StepState::kUpgraded && !node->has_upgrade_permit();
+  }
 };
 
 // In the order of their IDs.

@@ -3,41 +3,40 @@
 #include <sys/eventfd.h>
 
 #include <mutex>
-#include <optional>
 
-#include "control/roll_order.h"
 #include "io/linux/descriptor.h"
 
 namespace vrlog::node {
 
-// Passes the latest RollOrder from the first shard to the main thread.
-class RollMailbox {
+// Passes the latest Value from the first shard to the main thread.
+template <typename Value>
+class Mailbox {
  public:
-  void publish_order(std::optional<control::RollOrder> order) {
+  void publish_value(Value value) {
     const std::scoped_lock lock(mutex_);
-    if (order_ == order) return;
-    order_ = std::move(order);
+    if (value_ == value) return;
+    value_ = std::move(value);
     ::eventfd_write(descriptor_.get(), 1);
   }
 
-  std::optional<control::RollOrder> get_order() {
+  Value get_value() {
     const std::scoped_lock lock(mutex_);
-    return order_;
+    return value_;
   }
 
-  std::optional<control::RollOrder> take_order() {
+  Value take_value() {
     const std::scoped_lock lock(mutex_);
     eventfd_t count = 0;
     ::eventfd_read(descriptor_.get(), &count);
-    return order_;
+    return value_;
   }
 
-  // Readable if the order has changed since the last take_order.
+  // Readable if the value has changed since the last take_value.
   int get_descriptor() const { return descriptor_.get(); }
 
  private:
   std::mutex mutex_;
-  std::optional<control::RollOrder> order_;
+  Value value_{};
   io::Descriptor descriptor_{::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
 };
 
