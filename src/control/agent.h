@@ -62,6 +62,9 @@ class AgentHost {
   // Replaces the set of nodes that control_primary considers down. It is empty while no control
   // primary is reachable.
   virtual void publish_down_nodes(std::set<NodeId> down_nodes, NodeId control_primary) = 0;
+  // While is_failed, the control primary serves other nodes but gets no report from this one, which
+  // should therefore leave its groups to other primaries.
+  virtual void publish_control_link_failure(bool /*is_failed*/) {}
   // Until its metadata includes revert, the node must send no message above revert.format_floor.
   virtual void publish_missed_revert(MissedRevert revert) = 0;
 

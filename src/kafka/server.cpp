@@ -107,6 +107,17 @@ class ShardServer final : public Server, public ConnectionOwner {
     context_.migration.set_shedding(should_shed, now);
   }
 
+  void close_idle_producers() override {
+    // A client can reconnect before it has the new leaders.
+    const MonotonicTime max_accept_time = context_.loop.get_monotonic_time() - 1s;
+    for (auto& [id, connection] : connections_) {
+      const ClientHints& hints = connection.get_hints();
+      if (hints.is_unsequenced_producer() && hints.has_software_name() &&
+          connection.is_between_requests() && connection.get_accept_time() < max_accept_time)
+        connection.handle_close({ErrorCode::kUnavailable, "the node is stopping"});
+    }
+  }
+
   void expect_bootstrap_client(BootstrapClient client) override {
     context_.migration.expect_bootstrap_client(std::move(client));
   }

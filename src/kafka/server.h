@@ -106,6 +106,9 @@ class Server {
 
   // Makes clients leave avoided_nodes and, if should_shed, this node, as far as that is harmless.
   virtual void move_clients(std::set<NodeId> avoided_nodes, bool should_shed) = 0;
+  // Closes each connection of a producer without idempotence that has no request in progress. The
+  // client then refreshes its metadata, and the move costs its batches one retry instead of two.
+  virtual void close_idle_producers() = 0;
   virtual void expect_bootstrap_client(BootstrapClient client) = 0;
 
   virtual const ServerStatistics& get_statistics() const = 0;

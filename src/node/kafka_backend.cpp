@@ -312,6 +312,8 @@ kafka::PartitionInfo KafkaBackend::describe_partition(GroupId group) {
   info.is_primary_disconnected =
       down != down_times_.end() && loop_.get_monotonic_time() >= down->second + kResetLifetime;
   if (is_unavailable(info.leader)) info.leader = choose_substitute_leader(info);
+  if (info.leader == options_.node_id && is_isolated())
+    info.leader = choose_leader_in_isolation(info);
   const auto refusal = view_.refusal_times.find(info.leader);
   info.was_leader_down = !is_redirecting_ && refusal != view_.refusal_times.end() &&
                          loop_.get_monotonic_time() < refusal->second + kMaxClientReconnectBackoff;
@@ -368,6 +370,17 @@ NodeId KafkaBackend::choose_substitute_leader(const kafka::PartitionInfo& info) 
   const auto available = std::find_if(successors.rbegin(), successors.rend(),
                                       [this](NodeId node) { return !is_unavailable(node); });
   return available != successors.rend() ? *available : successors.front();
+}
+
+// librdkafka asks the node that it has used last for Metadata, so it would never leave this one.
+// A replica that this node has lost is on the side that may have a majority, and forwards there.
+NodeId KafkaBackend::choose_leader_in_isolation(const kafka::PartitionInfo& info) const {
+  if (2 * info.in_sync_replicas.size() > info.replicas.size()) return info.leader;
+  const auto lost = std::ranges::find_if(info.replicas, [&](NodeId node) {
+    return node != info.leader && !is_unavailable(node) &&
+           std::ranges::count(info.in_sync_replicas, node) == 0;
+  });
+  return lost != info.replicas.end() ? *lost : info.leader;
 }
 
 bool KafkaBackend::is_failover_in_progress() {

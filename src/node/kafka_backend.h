@@ -127,6 +127,7 @@ class KafkaBackend final : public kafka::Backend {
                                          const control::Assignment& assignment) const;
   // Returns the replica to name in place of the unavailable info.leader.
   NodeId choose_substitute_leader(const kafka::PartitionInfo& info) const;
+  NodeId choose_leader_in_isolation(const kafka::PartitionInfo& info) const;
   void send_change(const ControlCall& call, control::MetadataVersion base_version,
                    Function<bool()> is_client_connected, control::Agent::AdminCallback on_done);
 

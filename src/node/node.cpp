@@ -270,6 +270,10 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
 
   void cancel_drain() override { set_draining(false); }
 
+  void close_idle_producers() override {
+    all_shards_.post_to_all([](Shard& shard) { shard.get_server().close_idle_producers(); });
+  }
+
   void redirect_clients() override {
     all_shards_.post_to_all([](Shard& shard) { shard.get_backend().redirect_clients(); });
   }
@@ -382,7 +386,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   }
 
   void publish_draining() const {
-    const bool is_draining = is_drain_requested_ || health_monitor_->is_slow() ||
+    const bool is_draining = is_drain_requested_ || is_control_link_failed_ ||
+                             health_monitor_->is_slow() ||
                              problem_monitor_->get_problems().contains(NodeProblem::kNewAddress);
     shards_.post_to_all([is_draining](Shard& shard) {
       if (const ShardReplicas* replicas = shard.get_replicas())
@@ -539,6 +544,11 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     });
   }
 
+  void publish_control_link_failure(bool is_failed) override {
+    is_control_link_failed_ = is_failed;
+    publish_draining();
+  }
+
   void publish_missed_revert(control::MissedRevert revert) override {
     all_shards_.post_to_all([revert](Shard& shard) { shard.apply_missed_revert(revert); });
   }
@@ -624,6 +634,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   std::optional<HealthMonitor> health_monitor_;
   std::optional<LoadSurvey> load_survey_;
   bool is_drain_requested_ = false;
+  bool is_control_link_failed_ = false;
   // The metadata that the agent publishes from now on is not durable.
   bool is_releasing_ = false;
   bool is_erasing_ = false;

@@ -95,6 +95,8 @@ class Node {
   virtual void drain_primaries(Duration timeout, Function<void(Result<>)> on_done) = 0;
   virtual void cancel_drain() = 0;
 
+  // See kafka::Server::close_idle_producers.
+  virtual void close_idle_producers() = 0;
   // Answers producers that follow leader hints with the current primaries from now on. It precedes
   // an exit that has no successor.
   virtual void redirect_clients() = 0;

@@ -53,18 +53,59 @@ TEST_F(SilentPrimary, ResentBatchOvertakesNoLaterOne) {
   expect_known_bug(262, [&] { EXPECT_EQ(values, (Values{"initial", "second"})); });
 }
 
-TEST(FailedControlLink, ServingPartitionIsReportedDegraded) {
+// Bug 458.
+TEST(FailedControlLink, PrimaryHandsOverToAMemberThatReports) {
   FaultCluster cluster({.members = {2, 3, 1}});
   cluster.cut_links({1}, {2});
   cluster.wait_for_status(1, {{"live_node_count", 2}});
-  std::set<std::string> reported_states;
-  for (int count = 0; count < 50; ++count) {
-    ASSERT_TRUE(cluster.try_append(3, "value"));
-    reported_states.insert(cluster.describe_partition(1).at("health").get<std::string>());
+  const auto append_and_get_health = [&] {
+    EXPECT_TRUE(cluster.try_append(3, "value"));
     cluster.run_for(100ms);
+    const Json health = cluster.describe_partition(1).at("health");
+    EXPECT_NE(health, "unavailable");
+    return health;
+  };
+  for (int count = 0; append_and_get_health() != "degraded"; ++count) ASSERT_LT(count, 150);
+  const Json partition = cluster.describe_partition(1);
+  EXPECT_EQ(partition.at("leader"), 3);
+  for (int count = 0; count < 300; ++count) ASSERT_EQ(append_and_get_health(), "degraded");
+  for (const int node : {1, 2, 3}) {
+    const auto metadata = cluster.retry_request(node, make_metadata_request());
+    EXPECT_EQ(metadata.leader_epoch, partition.at("leader_epoch")) << "node=" << node;
   }
-  EXPECT_THAT(reported_states, testing::Not(testing::Contains("unavailable")));
-  expect_known_bug(458, [&] { EXPECT_THAT(reported_states, testing::ElementsAre("degraded")); });
+  cluster.heal_links();
+  cluster.wait_until([&] { return cluster.describe_partition(1).at("leader") == 2; },
+                     "the return of the primary");
+}
+
+// Bug 458.
+TEST(FailedControlLink, OtherMemberOfFiveGetsARestartPermit) {
+  FaultCluster cluster({.node_count = 8, .members = {4, 5, 6, 7, 8}});
+  cluster.cut_links({1}, {4});
+  cluster.wait_for_status(1, {{"live_node_count", 7}});
+  cluster.poll_admin(1, "node.drain", {{"node_id", 8}});
+}
+
+TEST(FailedControlLink, OutageOfTheControlGroupMovesNoPrimary) {
+  FaultCluster cluster({.node_count = 6, .members = {4, 5, 6}});
+  const Json epoch = cluster.describe_partition(1).at("leader_epoch");
+  cluster.set_paused({1, 2}, true);
+  cluster.run_for(30s);
+  cluster.set_paused({1, 2}, false);
+  cluster.wait_until_recovered();
+  EXPECT_EQ(cluster.describe_partition(1).at("leader_epoch"), epoch);
+}
+
+// Bug 4451.
+TEST(IsolatedPrimary, NamesAReplicaOnTheOtherSide) {
+  FaultCluster cluster({.node_count = 5, .members = {4, 5, 1, 2, 3}});
+  cluster.create_topic("minority", {{4, 1, 5}});
+  cluster.cut_links({4, 5}, {1, 2, 3});
+  cluster.run_for(5s);
+  const int leader = cluster.retry_request(4, make_metadata_request()).leader_id;
+  ASSERT_THAT(leader, testing::AnyOf(1, 2, 3));
+  EXPECT_TRUE(cluster.try_append(leader, "value"));
+  EXPECT_EQ(cluster.retry_request(4, make_metadata_request("minority")).leader_id, 4);
 }
 
 // Nodes 2 and 3 do not reach each other, and the control primary reaches both.

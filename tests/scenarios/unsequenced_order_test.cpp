@@ -93,6 +93,28 @@ TEST_P(UnsequencedProducers, ProducerThatIgnoresMetadataCausesNoRefusalAtTheLead
   }
 }
 
+TEST_P(UnsequencedProducers, StoppingNodeClosesTheirConnectionsOnlyBetweenRequests) {
+  TestConnection& idle = connect_to(1, "librdkafka");
+  TestConnection& busy = connect_to(1, "librdkafka");
+  TestConnection& consumer = connect_to(1, "librdkafka");
+  consumer.call_broker(make_fetch(0), kFetchVersion);
+  ASSERT_EQ(append_value(idle, "idle"), protocol::kNoError);
+  cluster.run_for(1s);
+  TestConnection& returned = connect_to(1, "librdkafka");
+  ASSERT_EQ(append_value(returned, "returned"), protocol::kNoError);
+  cluster.set_paused({2, 3}, true);
+  busy.send_request(make_append("busy"));
+  cluster.run_for(10ms);
+  cluster.get_node(1).node->close_idle_producers();
+  EXPECT_TRUE(idle.wait_until_closed(10ms));
+  cluster.set_paused({2, 3}, false);
+  EXPECT_EQ(read_error(busy), protocol::kNoError);
+  cluster.get_node(1).node->close_idle_producers();
+  EXPECT_TRUE(busy.wait_until_closed(10ms));
+  EXPECT_FALSE(returned.is_closed);
+  EXPECT_FALSE(consumer.is_closed);
+}
+
 TEST_P(UnsequencedProducers, EachOldConnectionOfAPoolCostsOneAttempt) {
   TestConnection& first = connect_to(1);
   TestConnection& second = connect_to(1);

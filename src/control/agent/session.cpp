@@ -14,6 +14,8 @@ constexpr Duration kMaxRetryDelay = 400ms;
 // A node asks its seeds only after the control nodes that it knows have failed this often.
 constexpr std::uint32_t kFailureCountBeforeSearch = 8;
 constexpr Duration kMinStandbyInterval = 2s;
+// Relative to session_timeout. Neither a failover nor a short overload may cause handovers.
+constexpr int kLinkTimeoutFactor = 5;
 
 }  // namespace
 
@@ -107,6 +109,7 @@ void Session::handle_start(NodeId sender, const SessionStart& start) {
 void Session::handle_update(NodeId sender, const Update& update) {
   const auto found = registrations_.find(sender);
   if (found == registrations_.end()) return;
+  unheard_primary_.reset();
   Registration& registration = found->second;
   if (!registration.is_started) {
     // The sender is the primary, and may need some time for the registration.
@@ -131,6 +134,7 @@ void Session::establish_session(NodeId primary) {
   is_established_ = true;
   attempt_timer_->cancel_timer();
   retry_reason_.clear();
+  unheard_primary_.reset();
   schedule_heartbeat();
 }
 
@@ -168,6 +172,7 @@ void Session::handle_end(NodeId sender, const SessionEnd& end) {
       log_error("event=registration_deferred primary={} reason={:?}", sender, end.reason);
     }
     discovery_.learn_contacts(end.contacts);
+    record_primary_hint(sender, end.contacts.primary);
   } else if (end.cause == SessionEndCause::kDiskRollback) {
     context_.is_stopped = true;
     context_.host.handle_disk_rollback(end.reason);
@@ -178,6 +183,29 @@ void Session::handle_end(NodeId sender, const SessionEnd& end) {
          fmt::format("the control primary, node {}, refuses this node: {}", sender, end.reason)});
   }
   close_registration(sender);
+}
+
+// A node names a primary only while it has a session with it.
+void Session::record_primary_hint(NodeId sender, NodeId primary) {
+  const MonotonicTime now = context_.get_time();
+  if (unheard_primary_ && unheard_primary_->node == sender) unheard_primary_.reset();
+  if (primary == NodeId{} || primary == sender) return;
+  if (!unheard_primary_ || unheard_primary_->node != primary) unheard_primary_ = {primary, now};
+  unheard_primary_->last_hint_time = now;
+}
+
+void Session::publish_link_state() {
+  const Duration timeout = kLinkTimeoutFactor * context_.options.control.session_timeout;
+  if (unheard_primary_ && context_.get_time() - unheard_primary_->last_hint_time > timeout)
+    unheard_primary_.reset();
+  const bool is_failed =
+      unheard_primary_ &&
+      unheard_primary_->last_hint_time - unheard_primary_->first_hint_time >= timeout;
+  if (std::exchange(is_link_failed_, is_failed) == is_failed) return;
+  if (is_failed) {
+    log_warning("event=control_link_failed primary={}", unheard_primary_->node);
+  }
+  context_.host.publish_control_link_failure(is_failed);
 }
 
 void Session::handle_disconnected(NodeId node) { close_registration(node); }
@@ -195,6 +223,7 @@ void Session::handle_heartbeat_timer() {
   heartbeat_timer_->start_timer(options.heartbeat_interval);
   if (is_established_ && last_heartbeat_time_ - last_update_time_ >= options.session_timeout)
     abandon_target();
+  publish_link_state();
   for (auto& [node, registration] : registrations_) {
     if (registration.is_accepted) send_heartbeat(node, registration);
   }

@@ -54,7 +54,16 @@ class Session {
     GroupId next_group;
   };
 
+  // A control primary that other nodes have named since this node has last heard any.
+  struct UnheardPrimary {
+    NodeId node;
+    MonotonicTime first_hint_time;
+    MonotonicTime last_hint_time;
+  };
+
   void handle_heartbeat_timer();
+  void record_primary_hint(NodeId sender, NodeId primary);
+  void publish_link_state();
   void prepare_standby_connections();
   void start_attempt();
   void send_register();
@@ -82,6 +91,8 @@ class Session {
   bool is_heartbeat_scheduled_ = false;
   std::uint32_t failure_count_ = 0;
   std::string retry_reason_;
+  std::optional<UnheardPrimary> unheard_primary_;
+  bool is_link_failed_ = false;
   MonotonicTime backlog_end_time_;
   MonotonicTime confirmation_end_time_ = MonotonicTime::min();
   MonotonicTime last_update_time_;

@@ -66,10 +66,11 @@ class ClientHints {
   bool counts_every_retry() const {
     return session_->software != Software::kOther || library_ == Library::kIndependent;
   }
+  bool is_unsequenced_producer() const { return role_ == Role::kOtherProducer; }
   // Whether the connection has not shown that its client is a consumer or an idempotent producer.
   // A change of the named leader can then cost the client a refused batch.
   bool may_be_unsequenced_producer() const {
-    return role_ == Role::kOtherProducer ||
+    return is_unsequenced_producer() ||
            (role_ == Role::kUnknown && use_ != Use::kProducerId && use_ != Use::kOther);
   }
   // Whether to close the connection in a takeover, because a revert has withdrawn a request version

@@ -99,6 +99,11 @@ class Connection final : public io::StreamHandler {
   // responses that it reads together with the end of the stream, and then repeats stored batches.
   void enable_close_delay() { is_close_delayed_ = is_close_delayed_ || !is_closing_; }
   bool is_closing() const { return is_closing_; }
+  // Whether the connection is open, and every request that has begun to arrive is answered.
+  bool is_between_requests() const {
+    return stream_ && can_dispatch() && !pipeline_.has_pending_appends() &&
+           incomplete_frame_size_ == 0 && !has_unread_output();
+  }
   // Pauses or resumes input, and ends the connection if it is due. It follows every change.
   void update_state();
 

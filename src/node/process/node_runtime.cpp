@@ -18,7 +18,12 @@ namespace vrlog::node {
 namespace {
 
 constexpr Duration kDrainTimeout = 5s;
-// The time for the new primaries to reach every node's Metadata before client connections close.
+// The usual time for the new primaries to reach every node's Metadata.
+constexpr Duration kLeaderDeliveryDelay = 50ms;
+// The interval does not divide the clients' default linger.ms, so it meets each phase of a request.
+constexpr Duration kIdleClosePeriod = 100ms;
+constexpr Duration kIdleCloseInterval = 3ms;
+// The time for the remaining clients to follow their hints before their connections close.
 constexpr Duration kRedirectPeriod = 200ms;
 // The longest wait for a call that has no timeout of its own.
 constexpr Duration kCallTimeout = 30s;
@@ -159,6 +164,11 @@ void NodeRuntime::prepare_to_exit() {
     if (!result) log_warning("event=drain_incomplete reason={:?}", result.error().message);
   };
   log_failure(drain_primaries());
+  std::this_thread::sleep_for(kLeaderDeliveryDelay);
+  for (Duration time{}; time < kIdleClosePeriod; time += kIdleCloseInterval) {
+    post_call([](Node& node) { node.close_idle_producers(); });
+    std::this_thread::sleep_for(kIdleCloseInterval);
+  }
   post_call([](Node& node) { node.redirect_clients(); });
   std::this_thread::sleep_for(kRedirectPeriod);
   listeners_->close_listeners();
