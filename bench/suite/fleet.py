@@ -29,7 +29,8 @@ REPLICA_COUNTS = {"three": 3, "five": 5}
 IDLE_SECONDS = 5
 CLIENTS_PER_PROCESS = 1000
 ROLL_EVENTS = ("permit_granted", "node_down", "control_primary_started", "control_quorum_lost",
-               "control_session_started", "roll_paused", "client_migration", "view_change_started")
+               "control_session_started", "roll_paused", "client_migration", "view_change_started",
+               "upgrade_limit_lowered")
 
 
 def print_figure(name: str, value: object) -> None:
@@ -126,8 +127,9 @@ class Fleet:
         if load.returncode != 0:
             raise BenchmarkError(f"the load failed during {name}: {log_path.read_text()[-2000:]}")
         total = json.loads(output)["total"]
-        print_figure(f"Append p99 / longest stall during {name}, ms",
-                     f"{total['append_latency']['p99_ms']} / {total['longest_stall_ms']}")
+        latency = total["append_latency"]
+        print_figure(f"Append p99 / p99.9 / longest stall during {name}, ms",
+                     f"{latency['p99_ms']} / {latency['p999_ms']} / {total['longest_stall_ms']}")
 
 
 def measure_placement(fleet: Fleet) -> None:
@@ -191,8 +193,10 @@ def measure_client_burst(fleet: Fleet) -> None:
                  time.monotonic() - start_time)
 
 
-def measure_roll(fleet: Fleet, has_burst: bool) -> None:
+def measure_roll(fleet: Fleet, has_burst: bool = False, is_unpaced: bool = False) -> None:
     def roll_racks() -> None:
+        if is_unpaced:
+            return fleet.run_dev("roll", "--binary", binary)
         for first_index in range(min(fleet.arguments.rolled_racks or fleet.arguments.racks,
                                      len(fleet.node_ids))):
             fleet.run_dev("roll", "--binary", binary,
@@ -204,7 +208,8 @@ def measure_roll(fleet: Fleet, has_burst: bool) -> None:
             if has_burst:
                 time.sleep(IDLE_SECONDS)
                 measure_client_burst(fleet)
-            print_figure("Roll, one rack at a time, s", roll.result())
+            print_figure(f"Roll, {'all nodes' if is_unpaced else 'one rack'} at a time, s",
+                         roll.result())
 
     binary = copy_as_new_build(fleet.arguments.vrlog, fleet.directory / f"vrlog-{time.time_ns()}")
     recorder = EventRecorder(fleet.directory)
@@ -216,6 +221,9 @@ def measure_roll(fleet: Fleet, has_burst: bool) -> None:
         print_figure("Busy cores in each 5 s", " ".join(map(str, recorder.busy_core_counts)))
         print_figure("Events", ", ".join(f"{name} {recorder.event_counts[name]}"
                                          for name in ROLL_EVENTS))
+    print_figure("Median stage of a node, s", ", ".join(
+        f"{stage} {statistics.median(seconds):.2f}"
+        for stage, seconds in recorder.stage_seconds.items()))
     if recorder.event_counts["control_quorum_lost"] > 0:
         raise BenchmarkError("the control group lost its quorum during the roll")
     fleet.wait_until_healthy()
@@ -326,7 +334,8 @@ STEPS: dict[str, Callable[[Fleet], None]] = {
     "failover": run_control_failover,
     "burst": lambda fleet: fleet.run_under_load("the burst of clients",
                                                 lambda: measure_client_burst(fleet)),
-    "roll": lambda fleet: measure_roll(fleet, has_burst=False),
+    "roll": measure_roll,
+    "roll-all": lambda fleet: measure_roll(fleet, is_unpaced=True),
     "roll-burst": lambda fleet: measure_roll(fleet, has_burst=True),
     "leader-change": lambda fleet: asyncio.run(measure_leader_change(fleet)),
     "cold-start": measure_cold_start,

@@ -96,10 +96,9 @@ void ClientMigration::publish_state() {
     silent_nodes_ = nodes;
     shards_.post_to_all([nodes](Shard& shard) { shard.get_backend().set_silent_nodes(nodes); });
   }
-  if (const bool is_in_minority = first_shard_.get_silence_detector().is_in_minority();
-      std::exchange(is_in_minority_, is_in_minority) != is_in_minority) {
-    shards_.post_to_all(
-        [is_in_minority](Shard& shard) { shard.get_backend().set_in_minority(is_in_minority); });
+  if (const std::set<NodeId> lost = first_shard_.get_silence_detector().list_lost_majority();
+      std::exchange(lost_majority_, lost) != lost) {
+    shards_.post_to_all([lost](Shard& shard) { shard.get_backend().set_lost_majority(lost); });
   }
   const HealthMonitor& health = *first_shard_.get_health_monitor();
   nodes.merge(health.list_avoided_nodes());

@@ -27,8 +27,8 @@ class ClientMigration {
   // As the servers have them.
   std::set<NodeId> avoided_nodes_;
   std::set<NodeId> silent_nodes_;
+  std::set<NodeId> lost_majority_;
   bool is_shedding_ = false;
-  bool is_in_minority_ = false;
 };
 
 }  // namespace vrlog::node

@@ -373,14 +373,13 @@ NodeId KafkaBackend::choose_substitute_leader(const kafka::PartitionInfo& info) 
 }
 
 // librdkafka asks the node that it has used last for Metadata, so it would never leave this one.
-// A replica that this node has lost is on the side that may have a majority, and forwards there.
+// If the replicas that this node has lost can form a majority, any of them leads or forwards.
 NodeId KafkaBackend::choose_leader_in_isolation(const kafka::PartitionInfo& info) const {
-  if (2 * info.in_sync_replicas.size() > info.replicas.size()) return info.leader;
-  const auto lost = std::ranges::find_if(info.replicas, [&](NodeId node) {
-    return node != info.leader && !is_unavailable(node) &&
-           std::ranges::count(info.in_sync_replicas, node) == 0;
+  std::vector<NodeId> candidates = info.replicas;
+  std::erase_if(candidates, [this](NodeId node) {
+    return !lost_majority_.contains(node) || is_unavailable(node);
   });
-  return lost != info.replicas.end() ? *lost : info.leader;
+  return 2 * candidates.size() > info.replicas.size() ? candidates.front() : info.leader;
 }
 
 bool KafkaBackend::is_failover_in_progress() {

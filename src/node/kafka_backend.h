@@ -46,7 +46,7 @@ class KafkaBackend final : public kafka::Backend {
     first_new_topic_ = source.first_new_topic_;
     upgrades_ = source.upgrades_;
     silence_expiry_times_ = source.silence_expiry_times_;
-    is_in_minority_ = source.is_in_minority_;
+    lost_majority_ = source.lost_majority_;
     down_times_ = source.down_times_;
     control_primary_ = source.control_primary_;
     unstored_metadata_ = source.unstored_metadata_;
@@ -93,9 +93,9 @@ class KafkaBackend final : public kafka::Backend {
   bool was_peer_silent(NodeId node) const override;
   void set_silent_nodes(const std::set<NodeId>& nodes);
   bool is_isolated() const override {
-    return is_in_minority_ && get_metadata_state() == kafka::MetadataState::kUnconfirmed;
+    return !lost_majority_.empty() && get_metadata_state() == kafka::MetadataState::kUnconfirmed;
   }
-  void set_in_minority(bool is_in_minority) { is_in_minority_ = is_in_minority; }
+  void set_lost_majority(const std::set<NodeId>& nodes) { lost_majority_ = nodes; }
   void record_down_nodes(const std::set<NodeId>& nodes, NodeId control_primary);
   void allocate_producer_id(Function<void(Result<std::int64_t>)> on_done) override;
   void change_topic(const kafka::TopicChange& change, Function<bool()> is_client_connected,
@@ -141,8 +141,8 @@ class KafkaBackend final : public kafka::Backend {
   MonotonicTime coordinator_loss_time_ = MonotonicTime::min();
   // Until when was_peer_silent is true for each node.
   std::map<NodeId, MonotonicTime> silence_expiry_times_;
-  // See SilenceDetector::is_in_minority.
-  bool is_in_minority_ = false;
+  // See SilenceDetector::list_lost_majority.
+  std::set<NodeId> lost_majority_;
   // When control_primary_ reported each of the nodes that are down.
   std::map<NodeId, MonotonicTime> down_times_;
   NodeId control_primary_;

@@ -49,12 +49,15 @@ bool SilenceDetector::has_responsive_majority() const {
   return margin > 0;
 }
 
-bool SilenceDetector::is_in_minority() const {
-  std::int64_t margin = 1;
+std::set<NodeId> SilenceDetector::list_lost_majority() const {
+  std::set<NodeId> lost_nodes;
+  std::size_t node_count = 1;
   for (const auto& [node, peer] : peers_) {
-    if (peer.is_regular) margin += peer.idle_time < failure_timeout_ ? 1 : -1;
+    if (!peer.is_regular) continue;
+    ++node_count;
+    if (peer.idle_time >= failure_timeout_) lost_nodes.insert(node);
   }
-  return margin <= 0;
+  return 2 * lost_nodes.size() >= node_count ? lost_nodes : std::set<NodeId>();
 }
 
 void SilenceDetector::update_suspects(const std::set<NodeId>* down_nodes) {

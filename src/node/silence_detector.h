@@ -53,8 +53,8 @@ class SilenceDetector {
   std::vector<NodeId> handle_tick(const std::set<NodeId>* down_nodes);
 
   const std::set<NodeId>& get_silent_nodes() const { return silent_nodes_; }
-  // Whether this node and the watched peers that answer are no majority of them all.
-  bool is_in_minority() const;
+  // Returns the watched peers that do not answer, unless this node and the others are a majority.
+  std::set<NodeId> list_lost_majority() const;
 
  private:
   struct Peer {

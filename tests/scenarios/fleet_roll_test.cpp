@@ -88,6 +88,7 @@ class RollingCluster : public ModelCluster {
       follow_order(*node);
     }
     if (std::exchange(has_stale_groups_, false)) report_groups();
+    view.permit_window.record_heartbeat_delay({});
     advance_roll(view);
     advance_fleet_roll(view);
   }

@@ -65,9 +65,11 @@ TEST(FailedControlLink, PrimaryHandsOverToAMemberThatReports) {
     EXPECT_NE(health, "unavailable");
     return health;
   };
-  for (int count = 0; append_and_get_health() != "degraded"; ++count) ASSERT_LT(count, 150);
+  for (int count = 0; cluster.describe_partition(1).at("leader") != 3; ++count) {
+    ASSERT_LT(count, 150);
+    append_and_get_health();
+  }
   const Json partition = cluster.describe_partition(1);
-  EXPECT_EQ(partition.at("leader"), 3);
   for (int count = 0; count < 300; ++count) ASSERT_EQ(append_and_get_health(), "degraded");
   for (const int node : {1, 2, 3}) {
     const auto metadata = cluster.retry_request(node, make_metadata_request());
@@ -102,9 +104,9 @@ TEST(IsolatedPrimary, NamesAReplicaOnTheOtherSide) {
   cluster.create_topic("minority", {{4, 1, 5}});
   cluster.cut_links({4, 5}, {1, 2, 3});
   cluster.run_for(5s);
-  const int leader = cluster.retry_request(4, make_metadata_request()).leader_id;
-  ASSERT_THAT(leader, testing::AnyOf(1, 2, 3));
-  EXPECT_TRUE(cluster.try_append(leader, "value"));
+  const auto partition = cluster.retry_request(4, make_metadata_request());
+  ASSERT_THAT(partition.leader_id, testing::AnyOf(1, 2, 3));
+  EXPECT_TRUE(cluster.try_append(partition.leader_id, "value"));
   EXPECT_EQ(cluster.retry_request(4, make_metadata_request("minority")).leader_id, 4);
 }
 

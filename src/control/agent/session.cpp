@@ -15,7 +15,9 @@ constexpr Duration kMaxRetryDelay = 400ms;
 constexpr std::uint32_t kFailureCountBeforeSearch = 8;
 constexpr Duration kMinStandbyInterval = 2s;
 // Relative to session_timeout. Neither a failover nor a short overload may cause handovers.
-constexpr int kLinkTimeoutFactor = 5;
+constexpr int kLinkTimeoutFactor = 3;
+// The same. A round of attempts at all control nodes waits twice for the primary.
+constexpr int kHintLifetimeFactor = 5;
 
 }  // namespace
 
@@ -195,12 +197,13 @@ void Session::record_primary_hint(NodeId sender, NodeId primary) {
 }
 
 void Session::publish_link_state() {
-  const Duration timeout = kLinkTimeoutFactor * context_.options.control.session_timeout;
-  if (unheard_primary_ && context_.get_time() - unheard_primary_->last_hint_time > timeout)
+  const Duration timeout = context_.options.control.session_timeout;
+  if (unheard_primary_ &&
+      context_.get_time() - unheard_primary_->last_hint_time > kHintLifetimeFactor * timeout)
     unheard_primary_.reset();
   const bool is_failed =
-      unheard_primary_ &&
-      unheard_primary_->last_hint_time - unheard_primary_->first_hint_time >= timeout;
+      unheard_primary_ && unheard_primary_->last_hint_time - unheard_primary_->first_hint_time >=
+                              kLinkTimeoutFactor * timeout;
   if (std::exchange(is_link_failed_, is_failed) == is_failed) return;
   if (is_failed) {
     log_warning("event=control_link_failed primary={}", unheard_primary_->node);

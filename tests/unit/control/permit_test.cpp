@@ -16,6 +16,8 @@ TEST(Permits, RollAFleetInFewRoundsWithAMajorityInEveryGroup) {
     for (const auto& node : cluster.view.list_nodes()) {
       cluster.view.now += 50ms;
       if (node->build_id == "old") request_permit(cluster, node->id.value);
+      cluster.view.permit_window.record_heartbeat_delay({});
+      cluster.view.permit_window.adjust_limit(cluster.view.now, /*is_rolling=*/true);
     }
     const std::vector<NodeId> holders = list_permit_holders(metadata);
     metadata.for_each_group([&](GroupId, const Assignment& assignment) {
