@@ -1,6 +1,7 @@
 /* The proof of one replica of three across reboots, with a witness that a shutdown saves on the
  * disk. Its two peers and the control group are intact, and store the last generation that they
- * have accepted. The disk can be restored to its snapshot at any reboot.
+ * have accepted. The disk can be restored to its snapshot at any reboot. An operator attests a
+ * current disk only while the process of each peer that has not accepted its boot has ended.
  *
  * ARBITER is a peer, 0 or 1, or CONTROL. A generation is a boot count and a unique number. */
 
@@ -13,7 +14,9 @@ typedef Disk {
   byte boot_id;
   /* The last acknowledged write that it holds. */
   byte position;
-  bit has_saved_witness
+  bit has_saved_witness;
+  /* The peer's process is that of the time of the saved witness. */
+  bit has_peer_process[2]
 }
 
 Disk disk;
@@ -29,6 +32,7 @@ bit is_running = 1;
 bit has_witness = 1;
 bit is_fresh = 1;
 bit has_saved_proof;
+bit is_attested;
 /* Who has accepted the running process. */
 bit has_accepted[3];
 
@@ -36,7 +40,9 @@ inline copy_disk(target, source) {
   target.boot_count = source.boot_count;
   target.boot_id = source.boot_id;
   target.position = source.position;
-  target.has_saved_witness = source.has_saved_witness
+  target.has_saved_witness = source.has_saved_witness;
+  target.has_peer_process[0] = source.has_peer_process[0];
+  target.has_peer_process[1] = source.has_peer_process[1]
 }
 
 inline boot_process() {
@@ -46,6 +52,7 @@ inline boot_process() {
     if
     :: !has_witness ->
       is_fresh = 0;
+      is_attested = 0;
       last_boot_id++;
       disk.boot_count++;
       disk.boot_id = last_boot_id;
@@ -72,11 +79,13 @@ inline stop_process() {
 
 inline save_witness() {
   d_step {
-    !is_running && has_witness && is_fresh;
+    !is_running && has_witness && is_fresh && !is_attested;
 #ifndef BUG_SAVING_KEEPS_THE_WITNESS
     has_witness = 0;
 #endif
-    disk.has_saved_witness = 1
+    disk.has_saved_witness = 1;
+    disk.has_peer_process[0] = 1;
+    disk.has_peer_process[1] = 1
   }
 }
 
@@ -92,12 +101,35 @@ inline accept_process(party) {
   }
 }
 
+inline end_absent_process(peer) {
+  disk.has_peer_process[peer] = disk.has_peer_process[peer] && has_accepted[peer];
+  snapshot.has_peer_process[peer] = snapshot.has_peer_process[peer] && has_accepted[peer]
+}
+
+inline attest_disk() {
+  d_step {
+    is_running && !is_fresh && disk.position == last_position;
+    end_absent_process(0);
+    end_absent_process(1);
+    is_attested = 1;
+    is_fresh = 1
+  }
+}
+
+#ifdef BUG_SAVED_WITNESS_TRUSTS_A_RESTARTED_PEER
+#define has_confirmed(peer) has_accepted[peer]
+#else
+#define has_confirmed(peer) (has_accepted[peer] && disk.has_peer_process[peer])
+#endif
+
 #ifdef BUG_SAVED_WITNESS_HAS_TWO_ARBITERS
-#define is_confirmed (has_accepted[0] || has_accepted[1])
+#define is_confirmed (has_confirmed(0) || has_confirmed(1))
 #elif defined(BUG_SAVED_WITNESS_NEEDS_NO_PEER)
 #define is_confirmed has_accepted[ARBITER]
+#elif ARBITER == CONTROL
+#define is_confirmed (has_accepted[CONTROL] && (has_confirmed(0) || has_confirmed(1)))
 #else
-#define is_confirmed (has_accepted[ARBITER] && (has_accepted[0] || has_accepted[1]))
+#define is_confirmed has_confirmed(ARBITER)
 #endif
 
 /* Invariant: a majority of the replica and one peer has every acknowledged write. */
@@ -116,6 +148,7 @@ active proctype node() {
   :: boot_process()
   :: stop_process()
   :: save_witness()
+  :: attest_disk()
   :: d_step { copy_disk(snapshot, disk) }
   :: d_step { !is_running; has_witness = 0 }
   :: d_step { !is_running; has_witness = 0; copy_disk(disk, snapshot) }

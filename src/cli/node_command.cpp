@@ -225,6 +225,16 @@ AdminCommand make_attest_command() {
           .check_response = check_attestation};
 }
 
+// An orchestrator stops the node after any exit, so only the timeout ends an outage of the nodes.
+Result<Json> drain_node(AdminCall& call) {
+  Result<Json> response;
+  TRY(wait_until_done(call.arguments.get_duration("--timeout"), [&]() -> Result<std::string> {
+    response = call.client.call_operation(call.operation, call.request);
+    return response ? "" : describe_transient_error(response.error());
+  }));
+  return poll_until_complete(call, *std::move(response));
+}
+
 }  // namespace
 
 Command make_node_command() {
@@ -236,7 +246,7 @@ Command make_node_command() {
         "Obtain a restart permit for a node and move its primaries to other nodes.",
         {id},
         make_line_printer("Node {node_id} is drained and safe to restart."),
-        call_until_complete,
+        drain_node,
         "10m"},
        {"node.undrain",
         "Cancel a drain or an unfinished decommission.",

@@ -23,6 +23,8 @@ struct ClusterView {
   std::map<NodeId, MonotonicTime> reset_times;
   // When each node last refused a replication connection.
   std::map<NodeId, MonotonicTime> refusal_times;
+  // The process of each node that has last opened a replication connection with this shard.
+  std::map<NodeId, net::ProcessId> peer_processes;
   // Present while metadata lacks a revert that a peer has reported.
   std::optional<control::MissedRevert> missed_revert;
   // Increases with each change.

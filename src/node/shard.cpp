@@ -365,6 +365,7 @@ void Shard::handle_connected(const net::PeerIdentity& peer, net::Lane lane) {
   if (position_.index == 0) node_.get_agent().handle_connected(peer);
   if (lane == net::Lane::kBulk) caller_.handle_connection(peer);
   if (lane != net::Lane::kReplication || !storage_) return;
+  view_.peer_processes[peer.node_id] = peer.process_id;
   post_to_all_loops([node = peer.node_id](Shard& shard) {
     if (shard.view_.reset_times.erase(node) > 0) ++shard.view_.generation;
   });

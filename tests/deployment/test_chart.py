@@ -8,7 +8,6 @@ import pytest
 
 from harness.commands import run_command, wait_until
 from harness.faults.chart_cluster import CHART, HELM, RELEASE, install_chart, render_chart
-from harness.symptoms import check_symptom
 
 TLS = "tls.secretName=certificates"
 SMALL_NODES = ("settings.profile=small", "settings.client_address_ttl=2s")
@@ -98,7 +97,6 @@ def test_no_second_member_stops_while_one_is_down(tmp_path):
         assert hook.wait(60) == 0
 
 
-@pytest.mark.known_bug(4910)
 @pytest.mark.bug(4910)
 def test_hook_waits_while_no_name_resolves(tmp_path):
     """The kubelet stops the container after any exit of the hook."""
@@ -110,7 +108,6 @@ def test_hook_waits_while_no_name_resolves(tmp_path):
         hook = cluster.start_pre_stop_hook(3)
         with contextlib.suppress(subprocess.TimeoutExpired):
             hook.wait(10)
-        with check_symptom():
-            assert hook.poll() is None
+        assert hook.poll() is None
         cluster.start_node(1)
         assert hook.wait(60) == 0

@@ -52,6 +52,21 @@ TEST(Init, IsRefusedOnAnEmptyNodeWhileASeedIsDown) {
                         ErrorCode::kUnavailable, "every seed"));
 }
 
+// Bug 4911.
+TEST(Init, IsRefusedOnEmptySeedsWhileAMemberRuns) {
+  NodeCluster cluster(4);
+  cluster.initialize_cluster();
+  for (const int node : {1, 2, 3}) cluster.get_node(node).kill_process();
+  for (const int node : {1, 2, 3}) {
+    cluster.get_node(node).wipe_disk();
+    cluster.get_node(node).start_process();
+  }
+  cluster.world.run_for(3s);
+  EXPECT_TRUE(has_error(cluster.try_admin(1, "cluster.init"), ErrorCode::kAlreadyExists, "node 4"));
+  cluster.get_node(4).kill_process();
+  EXPECT_TRUE(cluster.try_admin(1, "cluster.init"));
+}
+
 TEST(Registration, RefusesADuplicateNodeIdOfASeedOrAnyOtherNode) {
   NodeCluster cluster(4);
   cluster.initialize_cluster();

@@ -1,5 +1,6 @@
 // Bug 413: a machine reboots while another member of three is absent.
 #include "fault_cluster.h"
+#include "known_bug.h"
 #include "node/schemas.h"
 #include "storage/saved_witness.h"
 
@@ -151,6 +152,42 @@ TEST_F(SavedWitness, IsVoidAfterAnyBoot) {
   EXPECT_EQ(save_witness(cluster, 5).value(), 0);
   cluster.start_nodes({5});
   EXPECT_FALSE(is_serving(cluster, 6));
+}
+
+// Node 2 boots from its saved witness and is attested while node 1, its arbiter, is absent. It then
+// acknowledges a record with node 3, and is restored to the saved witness.
+class AttestedSavedWitness : public testing::Test {
+ protected:
+  void attest_and_restore_node_2() {
+    cluster.start_nodes({2});
+    ASSERT_FALSE(is_serving(cluster, 2));
+    cluster.call_admin(2, "node.attest_disk", {{"node_ids", {2}}});
+    cluster.append_value(2, "acknowledged");
+    cluster.kill_nodes({3});
+    boot_from_image(cluster, 2, image);
+  }
+
+  FaultCluster cluster;
+  const DiskImage image = shut_down_machine(cluster, 2);
+};
+
+// Bug 1913.
+TEST_F(AttestedSavedWitness, IsNoProofForAnArbiterThatHasRestarted) {
+  cluster.kill_nodes({1});
+  attest_and_restore_node_2();
+  cluster.start_nodes({1});
+  EXPECT_FALSE(is_serving(cluster, 1));
+  cluster.start_nodes({3});
+  cluster.wait_until_recovered();
+  EXPECT_EQ(cluster.read_values(1).at(0), "acknowledged");
+}
+
+TEST_F(AttestedSavedWitness, IsNoProofForAnArbiterThatWasCutOff) {
+  cluster.cut_links({1}, {2, 3});
+  attest_and_restore_node_2();
+  cluster.heal_links();
+  const bool is_offset_reused = is_serving(cluster, 1);
+  expect_known_bug(1913, [&] { EXPECT_FALSE(is_offset_reused); });
 }
 
 TEST(PowerLossWithDeadMachine, StatusNamesEveryNodeToAttest) {

@@ -39,7 +39,7 @@ void Discovery::learn_peer(const net::PeerIdentity& peer) {
   }
   if (peer.cluster_id != ClusterId{}) {
     // An empty node may have the address of a dead node of a cluster that its seeds are not in.
-    if (cache_.get_cluster_id() != ClusterId{}) joined_peer_ = peer.node_id;
+    (cache_.get_cluster_id() != ClusterId{} ? joined_peer_ : foreign_member_) = peer.node_id;
     context_.transport.set_peer_max_version(peer.node_id, peer.format_support.versions.max);
   } else if (metadata.nodes.contains(peer.node_id)) {
     // It may be a second process with the same node ID.

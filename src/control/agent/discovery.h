@@ -26,6 +26,9 @@ class Discovery {
   // Returns the nodes that have a known address and are not in the local metadata.
   std::vector<NodeId> list_unregistered_nodes() const;
 
+  // Returns the last node of a cluster that has connected before this node had one, or NodeId{}.
+  NodeId get_foreign_member() const { return foreign_member_; }
+
   // Asks the seeds and one other node for contacts, unless it has done so recently.
   void search_cluster();
   // Returns the time over which one node can accept a connection from every node without harm.
@@ -74,6 +77,7 @@ class Discovery {
   std::uint64_t attempt_count_ = 0;
   // The last connected peer that belongs to a cluster.
   NodeId joined_peer_;
+  NodeId foreign_member_;
   const MonotonicTime start_time_ = context_.get_time();
   MonotonicTime next_search_time_;
   std::map<io::Address, SeedSearch> seed_searches_;

@@ -132,6 +132,21 @@ void Founding::gather_candidates() {
     if (--attempt_->pending_count == 0) handle_gathered();
   };
   discovery_.query_node(context_.get_node_id(), on_reply);
+  // The seeds of a running cluster can all have lost their disks.
+  if (const NodeId member = discovery_.get_foreign_member();
+      member != NodeId{} && !attempt_->is_forced) {
+    ++attempt_->pending_count;
+    discovery_.query_node(member, [this](const Result<std::pair<NodeId, DiscoverReply>>& reply) {
+      if (reply && reply->second.cluster_id != ClusterId{}) {
+        attempt_->result = make_error(
+            ErrorCode::kAlreadyExists,
+            "node {} of cluster_id={:016x} runs and connects to node {}; restore the disks of "
+            "that cluster, or pass --force to create another one",
+            reply->first, reply->second.cluster_id, context_.get_node_id());
+      }
+      if (--attempt_->pending_count == 0) handle_gathered();
+    });
+  }
   for (const io::Address& seed : context_.options.seeds) {
     discovery_.query_seed(seed,
                           [this, on_reply](const Result<std::pair<NodeId, DiscoverReply>>& reply) {

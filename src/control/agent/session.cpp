@@ -174,7 +174,7 @@ void Session::handle_end(NodeId sender, const SessionEnd& end) {
       log_error("event=registration_deferred primary={} reason={:?}", sender, end.reason);
     }
     discovery_.learn_contacts(end.contacts);
-    record_primary_hint(sender, end.contacts.primary);
+    if (unheard_primary_ && unheard_primary_->node == sender) unheard_primary_.reset();
   } else if (end.cause == SessionEndCause::kDiskRollback) {
     context_.is_stopped = true;
     context_.host.handle_disk_rollback(end.reason);
@@ -188,10 +188,8 @@ void Session::handle_end(NodeId sender, const SessionEnd& end) {
 }
 
 // A node names a primary only while it has a session with it.
-void Session::record_primary_hint(NodeId sender, NodeId primary) {
+void Session::record_primary_hint(NodeId primary) {
   const MonotonicTime now = context_.get_time();
-  if (unheard_primary_ && unheard_primary_->node == sender) unheard_primary_.reset();
-  if (primary == NodeId{} || primary == sender) return;
   if (!unheard_primary_ || unheard_primary_->node != primary) unheard_primary_ = {primary, now};
   unheard_primary_->last_hint_time = now;
 }
@@ -248,7 +246,9 @@ void Session::start_attempt() {
   if (context_.is_stopped) return;
   if (!context_.may_register) return attempt_timer_->start_timer(1ms);
   cache_.flush_changes();
+  const bool has_hint = discovery_.has_primary_hint();
   target_ = discovery_.choose_control_node();
+  if (has_hint) record_primary_hint(target_);
   // Stale hints during an ordinary failover also add up to that many failures.
   if (target_ == NodeId{} || (failure_count_ >= kFailureCountBeforeSearch &&
                               get_outage_duration() >= discovery_.get_connection_period())) {

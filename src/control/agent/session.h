@@ -62,7 +62,7 @@ class Session {
   };
 
   void handle_heartbeat_timer();
-  void record_primary_hint(NodeId sender, NodeId primary);
+  void record_primary_hint(NodeId primary);
   void publish_link_state();
   void prepare_standby_connections();
   void start_attempt();

@@ -327,7 +327,8 @@ void reserve_permits(ClusterView& view) {
          !has_permit(metadata, request.conflicting_holder)) &&
         metadata.node_summary.settled_builds.contains(request.build_id) &&
         is_waiting_for_upgrade(view, node, request))
-      candidates.emplace_back(get_restart_wave(view, node), node);
+      candidates.emplace_back(
+          node == view.control_primary ? SIZE_MAX : get_restart_wave(view, node), node);
   }
   std::ranges::sort(candidates);
   for (const auto& [wave, node] : candidates) {

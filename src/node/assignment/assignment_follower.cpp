@@ -52,6 +52,7 @@ void AssignmentFollower::apply_metadata(std::shared_ptr<const control::ClusterMe
   if (!previous || control::has_changed_topic(*previous, *metadata_))
     topic_names_.record_topics(*metadata_);
   replicas_.update_willingness();
+  if (!previous && !is_process_registered()) saved_proofs_.record_shutdown_processes(*metadata_);
   if (!previous) replicas_.start_replicas();
   if (!previous || was_registered != is_process_registered() ||
       control::affects_all_groups(*previous, *metadata_)) {

@@ -24,8 +24,14 @@ SavedProofs::SavedProofs(const storage::RecoveredShard& shard) {
   }
 }
 
+void SavedProofs::record_shutdown_processes(const control::ClusterMetadata& metadata) {
+  if (proofs_.empty()) return;
+  for (const auto& [id, node] : metadata.nodes) shutdown_processes_[id] = node->process_id;
+}
+
 bool SavedProofs::claim_proof(const vsr::Replica& protocol,
-                              const control::ClusterMetadata& metadata, bool is_registered) {
+                              const control::ClusterMetadata& metadata, const ClusterView& view,
+                              bool is_registered) {
   const format::DurableState& state = protocol.get_durable_state();
   const auto found = proofs_.find(state.group);
   if (found == proofs_.end()) return false;
@@ -35,18 +41,22 @@ bool SavedProofs::claim_proof(const vsr::Replica& protocol,
     proofs_.erase(found);
     return false;
   }
+  const auto has_accepted_boot = [&](NodeId node) {
+    const auto process = view.peer_processes.find(node);
+    const auto shutdown_process = shutdown_processes_.find(node);
+    return protocol.has_report_of_fresh_member(node) && process != view.peer_processes.end() &&
+           shutdown_process != shutdown_processes_.end() &&
+           process->second == shutdown_process->second;
+  };
   if (proof.arbiter != NodeId{}) {
-    if (!protocol.has_report_of_fresh_member(proof.arbiter)) return false;
+    if (!has_accepted_boot(proof.arbiter)) return false;
   } else {
     // An earlier boot that never registered has been heard by both other members, which refuse
     // this one. A node that a move adds need not have heard it.
     const control::Assignment* assignment = metadata.find_assignment(state.group);
-    const auto has_accepted_boot = [&](const format::Member& member) {
-      return protocol.has_report_of_fresh_member(member.node);
-    };
     if (!is_registered || assignment == nullptr || assignment->membership.epoch != proof.epoch ||
         assignment->is_moving() || assignment->has_abandoned_move ||
-        std::ranges::none_of(state.membership.members, has_accepted_boot))
+        std::ranges::none_of(state.membership.members, has_accepted_boot, &format::Member::node))
       return false;
   }
   proofs_.erase(found);

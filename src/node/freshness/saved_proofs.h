@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "control/metadata.h"
+#include "node/cluster_view.h"
 #include "storage/data_directory.h"
 #include "vsr/replica.h"
 
@@ -11,14 +11,19 @@ namespace vrlog::node {
 // The replicas of one store that storage::save_witness has vouched for. Each has one arbiter, which
 // accepts only one boot from that state of the disk: the control group, or for a replica of the
 // control group, one other member.
+//
+// An attestation bypasses the arbiter. It is given while a member is gone, so a member counts only
+// if its process has run since the shutdown.
 class SavedProofs {
  public:
   explicit SavedProofs(const storage::RecoveredShard& shard);
 
+  // metadata is the node's stored copy, which precedes this boot.
+  void record_shutdown_processes(const control::ClusterMetadata& metadata);
   // Returns true, once, when the arbiter of protocol has accepted this boot. is_registered says
   // that metadata includes the registration of this process.
   bool claim_proof(const vsr::Replica& protocol, const control::ClusterMetadata& metadata,
-                   bool is_registered);
+                   const ClusterView& view, bool is_registered);
 
  private:
   struct Proof {
@@ -29,6 +34,7 @@ class SavedProofs {
   };
 
   std::map<GroupId, Proof> proofs_;
+  std::map<NodeId, net::ProcessId> shutdown_processes_;
 };
 
 }  // namespace vrlog::node

@@ -6,7 +6,6 @@ import re
 import pytest
 
 from harness.commands import wait_until
-from harness.symptoms import check_symptom
 
 
 def set_seeds(cluster, node_id, seed_node_ids):
@@ -17,7 +16,7 @@ def set_seeds(cluster, node_id, seed_node_ids):
 
 @pytest.mark.parametrize("seed_node_ids", [
     [1, 2, 3, 4],
-    pytest.param([1, 2, 3], marks=[pytest.mark.known_bug(4911), pytest.mark.bug(4911)])])
+    pytest.param([1, 2, 3], marks=pytest.mark.bug(4911))])
 def test_empty_seeds_found_no_cluster_beside_a_member(start_fault_cluster, seed_node_ids):
     cluster = start_fault_cluster(4, 1)
     cluster.run_dev("kill", 1, 2, 3)
@@ -30,5 +29,4 @@ def test_empty_seeds_found_no_cluster_beside_a_member(start_fault_cluster, seed_
                "a connection from node 4 to node 1")
     result = cluster.run_admin("cluster", "init", "--if-needed", "--timeout=15s", node_id=1,
                                expected_status=None)
-    with check_symptom():
-        assert "Created cluster" not in result.stdout
+    assert "Created cluster" not in result.stdout

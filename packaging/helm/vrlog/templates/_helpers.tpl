@@ -16,12 +16,12 @@ node ask the name servers that its clients ask.
 {{ .Release.Name }}-nodes.{{ .Release.Namespace }}.svc
 {{- end }}
 
-{{/* The addresses of nodes 1 to 3. The argument is a list of the root context and a port. */}}
-{{- define "vrlog.seedAddresses" -}}
+{{/* The argument is a list of the root context, a port and a list of node IDs. */}}
+{{- define "vrlog.addresses" -}}
 {{- $root := first . }}
-{{- $port := last . }}
-{{- range $id := list 1 2 3 }}
-{{- if gt $id 1 }},{{ end }}{{ $root.Release.Name }}-{{ $id }}.{{ include "vrlog.domain" $root }}:{{ $port }}
+{{- $port := index . 1 }}
+{{- range $index, $id := last . }}
+{{- if $index }},{{ end }}{{ $root.Release.Name }}-{{ $id }}.{{ include "vrlog.domain" $root }}:{{ $port }}
 {{- end }}
 {{- end }}
 
@@ -53,10 +53,12 @@ securityContext:
   capabilities: {drop: [ALL]}
 {{- end }}
 
-{{/* What `vrlog` needs to call the admin API. */}}
+{{/* What `vrlog` needs to call the admin API. Nodes 4 to 6 come first, because they know of the
+cluster after the seeds have lost their volumes. */}}
 {{- define "vrlog.adminVariables" -}}
+{{- $ids := concat (untilStep 4 (int (add1 (min .Values.replicas 6))) 1) (list 1 2 3) -}}
 - name: VRLOG_ADMIN
-  value: {{ include "vrlog.seedAddresses" (list . 9094) }}
+  value: {{ include "vrlog.addresses" (list . 9094 $ids) }}
 {{- if .Values.tls.secretName }}
 - name: VRLOG_TLS_CA_FILE
   value: /etc/vrlog-tls/ca.crt
