@@ -86,7 +86,7 @@ cluster after the seeds have lost their volumes. */}}
 {{- fail "set tls.secretName, or insecure=true to run without TLS and authentication" }}
 {{- end -}}
 data_directory = "/var/lib/vrlog/data"
-seeds = {{ include "vrlog.seedAddresses" (list . 9093) | splitList "," | toJson }}
+seeds = {{ include "vrlog.addresses" (list . 9093 (list 1 2 3)) | splitList "," | toJson }}
 kafka_listen_address = "0.0.0.0:9092"
 peer_listen_address = "0.0.0.0:9093"
 admin_listen_address = "0.0.0.0:9094"
