@@ -140,7 +140,11 @@ TEST_F(LargeCluster, WaitingNodeAndItsPeersGetItsPermitWithoutAPoll) {
     EXPECT_TRUE(cluster.get_statistics(node).metadata->find_node(NodeId{61})->has_upgrade_permit())
         << node;
   }
+  // Its claim waits for no broadcast of later changes.
+  ASSERT_EQ(request_permit(cluster, 80, 80).at("state"), "granted");
+  const Duration claim_time = cluster.world.get_elapsed_time();
   EXPECT_EQ(request_permit(cluster, 61, 61).at("state"), "granted");
+  EXPECT_LT(cluster.world.get_elapsed_time() - claim_time, 30ms);
 }
 
 TEST_F(LargeCluster, RollMovesTheControlRoleTwice) {

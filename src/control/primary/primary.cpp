@@ -143,18 +143,21 @@ void Primary::handle_admin(NodeId caller, const AdminRequest& request,
     change_fence_.record_change(view_.get_metadata(), request);
     log_info("event=admin_change operation={:?} metadata_version={}", request.operation, version);
   }
+  // A node that polls its permit needs no metadata, which could take a second to reach it.
+  if (result && version == old_version && request.operation.starts_with("permit.")) {
+    return finish_admin(
+        AdminReply{view_.is_large() ? std::min(version, request.base_version) : version, *result},
+        0, std::move(on_reply));
+  }
   if (result && view_.defers_planning && request.operation == "rebalance.start") {
     answer_from_copy({.operation = "rebalance.plan", .arguments_json = "{}"}, version - old_version,
                      std::move(on_reply));
   } else {
     finish_admin(make_admin_reply(result), version - old_version, std::move(on_reply));
   }
-  // A node that polls for a permit can wait for the next broadcast.
-  if (version != old_version || !request.operation.starts_with("permit.")) {
-    wait_for_commit(lifetime_.guard_callback([this, caller](vsr::Outcome outcome) {
-      if (outcome == vsr::Outcome::kCompleted) send_deferred_deltas(caller);
-    }));
-  }
+  wait_for_commit(lifetime_.guard_callback([this, caller](vsr::Outcome outcome) {
+    if (outcome == vsr::Outcome::kCompleted) send_deferred_deltas(caller);
+  }));
 }
 
 void Primary::answer_from_copy(const AdminRequest& request, std::uint64_t delta_count,
