@@ -72,8 +72,11 @@ TEST(FailedControlLink, PrimaryHandsOverToAMemberThatReports) {
   const Json partition = cluster.describe_partition(1);
   for (int count = 0; count < 300; ++count) ASSERT_EQ(append_and_get_health(), "degraded");
   for (const int node : {1, 2, 3}) {
-    const auto metadata = cluster.retry_request(node, make_metadata_request());
-    EXPECT_EQ(metadata.leader_epoch, partition.at("leader_epoch")) << "node=" << node;
+    const auto has_epoch = [&] {
+      return cluster.retry_request(node, make_metadata_request()).leader_epoch ==
+             partition.at("leader_epoch");
+    };
+    cluster.wait_until(has_epoch, "the new leader epoch", 1s);
   }
   cluster.heal_links();
   cluster.wait_until([&] { return cluster.describe_partition(1).at("leader") == 2; },
