@@ -1,16 +1,19 @@
 """A promotion that can lose records needs --force."""
 
+import json
 import threading
 import time
 
 import pytest
 from kafka.protocol.fetch import FetchRequest
+from kafka.protocol.offset import OffsetRequest
 
 from harness.commands import wait_until
 from harness.mirroring import (TOPIC, Follower, assert_refuses_producers, get_refusal,
-                               read_commits, read_values, run_mirror)
+                               read_commit_metadata, read_commits, read_values, run_mirror)
 from harness.mock_kafka import MockLog
 from harness.releases.release_binaries import PREVIOUS_FORMAT, PREVIOUS_RELEASE
+from harness.symptoms import check_symptom
 
 pytestmark = pytest.mark.bug(1203)
 
@@ -89,6 +92,36 @@ def test_first_comparisons_of_a_following_mirror_permit_no_promotion(kafka, log,
                                    expected_status=1).stderr
         assert "had just connected" in message
     assert_refuses_producers(target)
+
+
+@pytest.mark.bug(1930)
+@pytest.mark.known_bug(1930)
+def test_comparison_before_the_last_append_permits_no_promotion(kafka, log, target):
+    def list_offsets(request):
+        with source_lock:
+            return kafka.list_offsets(request)
+
+    def fetch_batches(request):
+        with source_lock:
+            return kafka.fetch_batches(request)
+
+    def is_stored_lag_zero():
+        lags = [json.loads(text).get("lag", {})
+                for text in read_commit_metadata(target, "vrlog-mirror")]
+        return any(lag.get("record_count") == 0 and not lag["is_source_growing"] for lag in lags)
+
+    source_lock = threading.Lock()
+    kafka.handlers |= {OffsetRequest[1]: list_offsets, FetchRequest[4]: fetch_batches}
+    with Follower(kafka, target) as follower:
+        follower.wait_for_report(lambda report: report["lag"] == 0)
+        wait_until(is_stored_lag_zero, "a stored lag of 0")
+        # The lock delays the next comparison, which otherwise follows within --sync-interval.
+        with source_lock:
+            log.append_values([b"b"])
+            result = target.run_admin("topic", "promote", TOPIC, "--timeout=2s",
+                                      expected_status=None)
+    with check_symptom():
+        assert result.returncode == 1 and "--force" in result.stderr
 
 
 def test_unreachable_source_needs_force(source, target):
