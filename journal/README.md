@@ -12,6 +12,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 
 - [where-the-time-goes](measurements/where-the-time-goes.md): a roll of 426 servers under load, stage by stage, beside its limit.
 - [cost-of-fixes-1.6](measurements/cost-of-fixes-1.6.md): latency, CPU, throughput and stalls of the fixes in 1.6.0, against 1.5.0.
+- [default-clients-beside-kafka](measurements/default-clients-beside-kafka.md): errors, duplicates and inversions of stock producers in drains, crashes and returns.
 - [append-path-1.6](measurements/append-path-1.6.md): one flush, reads without a barrier and shared tails, against 1.5.0.
 - [feature-figures](measurements/feature-figures.md): the first figures of transactions and compaction, and single records.
 - [power-cuts](measurements/power-cuts.md): 57 power cuts under one flush, on three machines.
