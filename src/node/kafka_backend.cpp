@@ -312,6 +312,8 @@ kafka::PartitionInfo KafkaBackend::describe_partition(GroupId group) {
   info.is_primary_disconnected =
       down != down_times_.end() && loop_.get_monotonic_time() >= down->second + kResetLifetime;
   if (is_unavailable(info.leader)) info.leader = choose_substitute_leader(info);
+  if (info.leader == options_.node_id && is_isolated())
+    info.leader = choose_leader_in_isolation(info);
   const auto refusal = view_.refusal_times.find(info.leader);
   info.was_leader_down = !is_redirecting_ && refusal != view_.refusal_times.end() &&
                          loop_.get_monotonic_time() < refusal->second + kMaxClientReconnectBackoff;
@@ -368,6 +370,16 @@ NodeId KafkaBackend::choose_substitute_leader(const kafka::PartitionInfo& info) 
   const auto available = std::find_if(successors.rbegin(), successors.rend(),
                                       [this](NodeId node) { return !is_unavailable(node); });
   return available != successors.rend() ? *available : successors.front();
+}
+
+// librdkafka asks the node that it has used last for Metadata, so it would never leave this one.
+// If the replicas that this node has lost can form a majority, any of them leads or forwards.
+NodeId KafkaBackend::choose_leader_in_isolation(const kafka::PartitionInfo& info) const {
+  std::vector<NodeId> candidates = info.replicas;
+  std::erase_if(candidates, [this](NodeId node) {
+    return !lost_majority_.contains(node) || is_unavailable(node);
+  });
+  return 2 * candidates.size() > info.replicas.size() ? candidates.front() : info.leader;
 }
 
 bool KafkaBackend::is_failover_in_progress() {

@@ -1,5 +1,6 @@
 #include "control/agent/founding.h"
 
+#include "base/balance_settings.h"
 #include "base/log.h"
 #include "base/user_names.h"
 #include "control/admin/arguments.h"
@@ -132,6 +133,21 @@ void Founding::gather_candidates() {
     if (--attempt_->pending_count == 0) handle_gathered();
   };
   discovery_.query_node(context_.get_node_id(), on_reply);
+  // The seeds of a running cluster can all have lost their disks.
+  if (const NodeId member = discovery_.get_foreign_member();
+      member != NodeId{} && !attempt_->is_forced) {
+    ++attempt_->pending_count;
+    discovery_.query_node(member, [this](const Result<std::pair<NodeId, DiscoverReply>>& reply) {
+      if (reply && reply->second.cluster_id != ClusterId{}) {
+        attempt_->result = make_error(
+            ErrorCode::kAlreadyExists,
+            "node {} of cluster_id={:016x} runs and connects to node {}; restore the disks of "
+            "that cluster, or pass --force to create another one",
+            reply->first, reply->second.cluster_id, context_.get_node_id());
+      }
+      if (--attempt_->pending_count == 0) handle_gathered();
+    });
+  }
   for (const io::Address& seed : context_.options.seeds) {
     discovery_.query_seed(seed,
                           [this, on_reply](const Result<std::pair<NodeId, DiscoverReply>>& reply) {
@@ -193,6 +209,9 @@ Result<> Founding::prepare_snapshot() {
                              .format_version = version});
   if (has_feature(version, Feature::kAnonymousRestriction))
     TRY(store_cluster_setting(kAnonymousRestrictionSetting, "true",
+                              snapshot.topics.back().state.cluster_settings));
+  if (has_feature(version, Feature::kAutoBalance))
+    TRY(store_cluster_setting(kAutoBalanceSetting, "true",
                               snapshot.topics.back().state.cluster_settings));
   ClusterMetadata metadata;
   TRY(metadata.apply_delta(snapshot));

@@ -143,18 +143,21 @@ void Primary::handle_admin(NodeId caller, const AdminRequest& request,
     change_fence_.record_change(view_.get_metadata(), request);
     log_info("event=admin_change operation={:?} metadata_version={}", request.operation, version);
   }
+  // A node that polls its permit needs no metadata, which could take a second to reach it.
+  if (result && version == old_version && request.operation.starts_with("permit.")) {
+    return finish_admin(
+        AdminReply{view_.is_large() ? std::min(version, request.base_version) : version, *result},
+        0, std::move(on_reply));
+  }
   if (result && view_.defers_planning && request.operation == "rebalance.start") {
     answer_from_copy({.operation = "rebalance.plan", .arguments_json = "{}"}, version - old_version,
                      std::move(on_reply));
   } else {
     finish_admin(make_admin_reply(result), version - old_version, std::move(on_reply));
   }
-  // A node that polls for a permit can wait for the next broadcast.
-  if (version != old_version || !request.operation.starts_with("permit.")) {
-    wait_for_commit(lifetime_.guard_callback([this, caller](vsr::Outcome outcome) {
-      if (outcome == vsr::Outcome::kCompleted) send_deferred_deltas(caller);
-    }));
-  }
+  wait_for_commit(lifetime_.guard_callback([this, caller](vsr::Outcome outcome) {
+    if (outcome == vsr::Outcome::kCompleted) send_deferred_deltas(caller);
+  }));
 }
 
 void Primary::answer_from_copy(const AdminRequest& request, std::uint64_t delta_count,
@@ -223,9 +226,22 @@ void Primary::classify_groups() {
   if (is_classifying_) loop_.post_task(lifetime_.guard_callback([this] { classify_groups(); }));
 }
 
+void Primary::update_restart_waves() {
+  if (!needs_restart_waves(view_)) return view_.restart_waves.reset();
+  if (view_.restart_waves || std::exchange(is_planning_waves_, true)) return;
+  reader_.submit_job_without_groups([this](const ClusterView& copy) -> Task {
+    return [this,
+            waves = std::make_shared<const RestartWaves>(plan_restart_waves(copy.get_metadata()))] {
+      view_.restart_waves = waves;
+      is_planning_waves_ = false;
+    };
+  });
+}
+
 void Primary::supervise_cluster() {
   if (!is_classifying_) classify_groups();
   store_decoy_key(view_);
+  update_restart_waves();
   advance_roll(view_);
   advance_topic_lifecycles(view_);
   // Plans need the reports of all nodes that are up.
@@ -273,8 +289,11 @@ void Primary::propose_changes() {
   std::vector<vsr::ProposalCallback> waiters;
   if (!view_.has_changes()) waiters.swap(commit_waiters_);
   const bool is_split = std::exchange(is_partly_proposed_, view_.has_changes());
-  auto record_deltas = lifetime_.guard_callback(
-      [this, deltas = command.deltas] { broadcasts_.record_deltas(deltas); });
+  auto record_deltas =
+      lifetime_.guard_callback([this, deltas = command.deltas](vsr::Outcome outcome) {
+        broadcasts_.record_deltas(deltas);
+        if (outcome == vsr::Outcome::kCompleted) announce_node_changes(deltas);
+      });
   auto continue_proposing = lifetime_.guard_callback([this] {
     is_proposal_scheduled_ = false;
     schedule_broadcast();
@@ -283,7 +302,7 @@ void Primary::propose_changes() {
   auto on_outcome = [waiters = std::move(waiters), has_command, is_split,
                      record_deltas = std::move(record_deltas),
                      continue_proposing](vsr::Outcome outcome) mutable {
-    record_deltas();
+    record_deltas(outcome);
     if (is_split && outcome == vsr::Outcome::kNotExecuted) outcome = vsr::Outcome::kUnknown;
     for (vsr::ProposalCallback& waiter : waiters) waiter(outcome);
     // Later deltas depend on a command, so none may follow one that failed. The view is ending.
