@@ -73,7 +73,7 @@ because the pass starts at 2 and writes its output before it frees its input. A 
 ## What remains
 
 - A retry of a batch that has lost records is recognized by its CRC. KafkaJS sets new timestamps in each attempt, and also reuses sequences for other records, so another CRC
-  is ambiguous. The first version stored it, which restored a deleted key. It is now refused, and that producer needs a restart. A checksum without timestamps in the producer table would decide it.
+  is ambiguous. The first version stored it, which restored a deleted key. It is now refused, and that producer needs a restart. [A CRC without the header](../bugs/bug-4965-retry-with-new-timestamps.md) has since decided it.
 - A pass reads the whole partition, also where only a few bytes are new. The dirty ratio bounds that cost, and `max.compaction.lag.ms` does not.
 - A replica that cannot run is deleted after a comparison of its segments only. Its range files do not serve the repair of other members.
 

@@ -57,7 +57,7 @@ A sealed partition or a deleted topic without a majority blocked its transaction
 Of the first 400 seeds with transactions, one failed: `upgrade revert` started before the partitions had reported their blocker, and then waited for ever
 with producers refused. The belief that a finalize ends this was wrong (bug 4973): it waited for the blocked partition to convert. It now needs only the floors.
 
-The race itself is open (bug 4751). Compaction has none, because its blocker is a topic setting that the control group orders with the revert.
+The race itself was open at first, and [has a fourth solution](../bugs/bug-4751-transaction-beside-revert.md). Compaction has none, because its blocker is a topic setting that the control group orders with the revert.
 
 | Option | Result |
 |---|---|

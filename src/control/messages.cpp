@@ -19,14 +19,19 @@ auto* find_failure(auto& message) {
 
 bool has_codes(const Message& message) {
   const Failure* failure = find_failure(message);
+  if (failure != nullptr) return failure->cause != ErrorCause::kNone;
   const ReportSet* reports = find_reports(message);
-  return (failure != nullptr && failure->cause != ErrorCause::kNone) ||
-         (reports != nullptr && !reports->problem_codes.empty());
+  const auto has_loss = [](const GroupReport& report) { return !!report.first_lost_offset; };
+  return reports != nullptr &&
+         (!reports->problem_codes.empty() || std::ranges::any_of(reports->groups, has_loss));
 }
 
 Message remove_codes(Message message) {
   if (Failure* failure = find_failure(message)) failure->cause = ErrorCause::kNone;
-  if (ReportSet* reports = find_reports(message)) reports->problem_codes.clear();
+  if (ReportSet* reports = find_reports(message)) {
+    reports->problem_codes.clear();
+    for (GroupReport& report : reports->groups) report.first_lost_offset.reset();
+  }
   return message;
 }
 

@@ -13,6 +13,8 @@ void clear_newer_fields(MetadataDelta& snapshot, FormatVersion version) {
     if (snapshot.roll) snapshot.roll->fleet_roll.reset();
     for (NodeInfo& node : snapshot.nodes) node.roll_step.reset();
   }
+  if (!has_feature(version, Feature::kTransactions) && snapshot.formats)
+    snapshot.formats->pending_revert.reset();
   if (!has_feature(version, Feature::kPreviousLevel) && snapshot.formats)
     snapshot.formats->previous_level.reset();
   if (!has_feature(version, Feature::kFoundingBranch)) {

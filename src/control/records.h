@@ -243,6 +243,20 @@ struct PendingFinalize {
   }
 };
 
+// An `upgrade revert` that removes transactions, while only the topics with records convert. It is
+// undone if a group reports a blocker.
+struct PendingRevert {
+  // Empty for the whole cluster.
+  std::set<TopicId> topics;
+  // The selected topics that had a lower version before.
+  std::set<TopicId> older_topics;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("topics", self.topics);
+    field("older_topics", self.older_topics);
+  }
+};
+
 struct FormatState {
   // The version of node-wide files and messages, and of new topics.
   FormatVersion level = format::kFormat1;
@@ -254,6 +268,7 @@ struct FormatState {
   MetadataVersion change_version;
   // The level before the last change, if that was a finalize which skipped a version.
   std::optional<FormatVersion> previous_level;
+  std::optional<PendingRevert> pending_revert;
 
   static void visit_fields(auto& self, auto& field) {
     field("level", self.level);
@@ -261,6 +276,7 @@ struct FormatState {
     field("pending_finalize", self.pending_finalize);
     field("change_version", self.change_version);
     field("previous_level", self.previous_level, Feature::kPreviousLevel);
+    field("pending_revert", self.pending_revert, Feature::kTransactions);
   }
 };
 

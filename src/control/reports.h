@@ -32,6 +32,8 @@ struct GroupReport {
   DigestState digest_state = DigestState::kMatched;
   // The feature in use that the previous format version cannot hold, if any.
   std::string revert_blocker;
+  // The first offset that the primary cannot read, and that no other member has supplied.
+  std::optional<Offset> first_lost_offset;
 
   bool operator==(const GroupReport&) const = default;
 
@@ -44,6 +46,7 @@ struct GroupReport {
     field("format_version", self.format_version);
     field("digest_state", self.digest_state);
     field("revert_blocker", self.revert_blocker);
+    field("first_lost_offset", self.first_lost_offset, Feature::kFailureCodes);
   }
 };
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "io/clock.h"
 #include "partition/leadership_evidence.h"
 #include "partition/partition.h"
@@ -30,7 +32,19 @@ struct Context {
   Offset salvageable_end;
   // Makes the primary start a segment with the next append.
   bool should_start_segment = false;
+  // A sealed group commits no marker, so its primary ends transactions in this copy of the table.
+  // The coordinators keep those decisions, and send them again and again.
+  std::unique_ptr<TransactionTable> sealed_transactions;
 
+  // Returns the transactions as readers see them.
+  const TransactionTable& get_visible_transactions() const {
+    return sealed_transactions ? *sealed_transactions : state.log.transactions;
+  }
+  // Kafka's last stable offset: a read_committed client reads only below it.
+  Offset get_stable_offset() const {
+    return std::max(get_visible_transactions().get_stable_offset(state.log.end_offset),
+                    state.log.get_low_watermark());
+  }
   bool is_disk_full() const { return host.is_disk_full() || segments.is_out_of_space(); }
   LeaderEpoch get_visible_epoch(LeaderEpoch epoch) const {
     return std::max(epoch, config.min_record_epoch);

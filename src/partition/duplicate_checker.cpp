@@ -10,23 +10,33 @@ namespace {
 constexpr std::size_t kMaxMismatchCount = 4096;
 
 // It omits the timestamps, which KafkaJS sets anew for each attempt.
-Result<Checksum> compute_records_checksum(Bytes batch, std::int32_t record_count) {
-  Checksum checksum;
+Checksum compute_record_checksum(const Record& record) {
+  Checksum checksum{record.headers.size()};
   const auto add_field = [&](std::optional<std::string_view> field) {
     checksum = field ? compute_checksum(to_bytes(*field), checksum)
                      : compute_checksum({}, Checksum{~checksum.value});
   };
-  TRY(for_each_record(batch, [&](const Record& record) {
-    if (record_count-- <= 0) return;
-    checksum.value += record.headers.size();
-    add_field(record.key);
-    add_field(record.value);
-    for (const RecordHeader& header : record.headers) {
-      add_field(header.key);
-      add_field(header.value);
-    }
-  }));
+  add_field(record.key);
+  add_field(record.value);
+  for (const RecordHeader& header : record.headers) {
+    add_field(header.key);
+    add_field(header.value);
+  }
   return checksum;
+}
+
+// stored can lack records, which compaction has removed.
+Result<Comparison> compare_common_records(Bytes stored, Bytes batch) {
+  std::vector<Checksum> checksums;
+  TRY(for_each_record(
+      batch, [&](const Record& record) { checksums.push_back(compute_record_checksum(record)); }));
+  Comparison comparison = Comparison::kEqual;
+  TRY(for_each_record(stored, [&](const Record& record) {
+    const std::size_t index = record.offset - BatchView(stored).get_base_offset();
+    if (index < checksums.size() && checksums[index] != compute_record_checksum(record))
+      comparison = Comparison::kDifferent;
+  }));
+  return comparison;
 }
 
 std::pair<std::int64_t, std::uint32_t> make_mismatch(BatchView batch,
@@ -43,20 +53,12 @@ AppendReply make_duplicate_reply(const Context& context, const ProducerBatch& or
 
 bool is_header_only(Bytes batch) { return batch.size() < BatchView(batch).get_size(); }
 
-// The records of original have expired. A retry of KafkaJS has new timestamps, and so differs.
+// For an original whose records have expired or were compacted.
 Comparison compare_crcs(const ProducerBatch& original, Bytes batch) {
-  const bool is_stamped = original.append_time >= 0;
-  if (!original.crc || original.record_count != BatchView(batch).get_record_count() ||
-      (is_stamped && is_header_only(batch)))
-    return Comparison::kEqual;
-  std::vector<std::uint8_t> stamped;
-  if (is_stamped) {
-    stamped.assign(batch.begin(), batch.end());
-    stamp_append_time(stamped, original.append_time);
-    batch = stamped;
-  }
-  return batch_field::Crc::load(batch.data()) == *original.crc ? Comparison::kEqual
-                                                               : Comparison::kDifferent;
+  const bool is_equal = !original.crc ||
+                        original.record_count != BatchView(batch).get_record_count() ||
+                        derive_records_crc(batch) == *original.crc;
+  return is_equal ? Comparison::kEqual : Comparison::kDifferent;
 }
 
 }  // namespace
@@ -78,12 +80,7 @@ void compare_batches(io::EventLoop& loop, std::unique_ptr<io::DiskQueue>& queue,
   if (!queue) queue = loop.create_disk_queue(io::DiskPriority::kLargeDecompression);
   queue->submit_job(
       [stored, batch](io::Disk& /*disk*/) {
-        const std::int32_t record_count =
-            std::min(BatchView(stored).get_record_count(), BatchView(batch).get_record_count());
-        const Result<Checksum> expected = compute_records_checksum(stored, record_count);
-        const Result<Checksum> actual = compute_records_checksum(batch, record_count);
-        if (!expected || !actual) return Comparison::kUnreadable;
-        return *expected == *actual ? Comparison::kEqual : Comparison::kDifferent;
+        return compare_common_records(stored, batch).value_or(Comparison::kUnreadable);
       },
       std::move(on_done));
 }
@@ -122,8 +119,8 @@ void DuplicateChecker::compare_records(const Result<Buffer>& stored) {
       batch->get_record_count() != check.original.record_count) {
     const LogState& log = context_.state.log;
     const Offset offset = check.original.base_offset;
-    // Another CRC can be that of a retry with new timestamps, which would restore replaced values,
-    // or that of other records, which must not be acknowledged.
+    // Another CRC can be that of a retry with other timestamp deltas or another codec, which would
+    // restore replaced values, or that of other records, which must not be acknowledged.
     if (offset >= log.start_offset && offset < log.get_segment_start()) {
       const bool is_equal = compare_crcs(check.original, check.batch) == Comparison::kEqual;
       return finish_check(is_equal ? Comparison::kEqual : Comparison::kUnreadable);

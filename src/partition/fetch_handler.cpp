@@ -139,6 +139,8 @@ void FetchHandler::handle_read(FetchId id, Offset read_limit, Result<Buffer> bat
                                                 log.transactions.end_offset > request.offset) {
     // An aborted range of the batches can have been trimmed during the read.
     if (request.offset < log.start_offset) return run_fetch(fetch);
+    // The copy of a sealed group's transactions can have been discarded meanwhile.
+    if (get_readable_end(request) < read_limit) return run_fetch(fetch);
     *batches = batches->slice(0, measure_batches(*batches, read_limit).first);
   }
   // Waiting adds nothing to a read that stopped short of the end.
@@ -196,7 +198,7 @@ void FetchHandler::finish_fetch(Iterator fetch, Status status, Buffer batches) {
 Offset FetchHandler::get_readable_end(const FetchRequest& request) const {
   const LogState& log = context_.state.log;
   if (request.isolation != Isolation::kCommitted) return log.end_offset;
-  return std::clamp(request.offset, log.get_stable_offset(), log.end_offset);
+  return std::clamp(request.offset, context_.get_stable_offset(), log.end_offset);
 }
 
 FetchReply FetchHandler::make_reply(Status status, const FetchRequest& request,
@@ -208,9 +210,10 @@ FetchReply FetchHandler::make_reply(Status status, const FetchRequest& request,
                    .end_offset = get_readable_end(request)};
   if (request.isolation == Isolation::kUnknown || log.transactions.end_offset == Offset{})
     return reply;
-  reply.transactions = {.high_watermark = log.end_offset, .stable_offset = log.get_stable_offset()};
+  reply.transactions = {.high_watermark = log.end_offset,
+                        .stable_offset = context_.get_stable_offset()};
   if (request.isolation == Isolation::kCommitted && !batches.empty()) {
-    reply.transactions->aborted_ranges = log.transactions.list_aborted_ranges(
+    reply.transactions->aborted_ranges = context_.get_visible_transactions().list_aborted_ranges(
         request.offset, measure_batches(batches, log.end_offset).second);
   }
   return reply;

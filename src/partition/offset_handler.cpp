@@ -30,15 +30,15 @@ bool is_foreign_epoch(const Context& context, LeaderEpoch epoch, LeaderEpoch pre
          epoch >= context.host.get_min_leader_epoch();
 }
 
-void hide_unstable_offset(const LogState& log, const ListOffsetRequest& request,
+void hide_unstable_offset(const Context& context, const ListOffsetRequest& request,
                           ListOffsetReply& reply) {
-  const Offset stable_offset = log.get_stable_offset();
+  const Offset stable_offset = context.get_stable_offset();
   if (request.isolation != Isolation::kCommitted || request.timestamp == kEarliestTimestamp ||
       reply.offset < stable_offset)
     return;
   if (request.timestamp == kLatestTimestamp) {
     reply.offset = stable_offset;
-    reply.offset_epoch = log.find_epoch_of_offset(stable_offset);
+    reply.offset_epoch = context.state.log.find_epoch_of_offset(stable_offset);
   } else {
     reply = {.leader_epoch = reply.leader_epoch};
   }
@@ -51,8 +51,7 @@ void OffsetHandler::finish_query(std::uint64_t id, Body reply) {
   reply.leader_epoch = context_.get_visible_epoch(context_.state.log.get_leader_epoch());
   if constexpr (std::is_same_v<Body, ListOffsetReply>) {
     if (const auto query = queries_.find(id); query != queries_.end())
-      hide_unstable_offset(context_.state.log, std::get<ListOffsetRequest>(query->second.query),
-                           reply);
+      hide_unstable_offset(context_, std::get<ListOffsetRequest>(query->second.query), reply);
     if (reply.offset >= Offset{0})
       reply.offset_epoch = context_.get_visible_epoch(reply.offset_epoch);
   }

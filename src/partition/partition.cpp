@@ -59,7 +59,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     statistics.producer_count = context_.state.producers.get_rows().get_producer_count();
     statistics.is_producer_table_full = context_.state.producers.is_full();
     statistics.segment_count = segments_.get_segment_count();
-    if (const std::optional<LogTime> start = log_.transactions.find_oldest_start())
+    if (const auto start = context_.get_visible_transactions().find_oldest_start())
       statistics.transaction_age = (context_.get_log_time() - *start) * 1ms;
     return statistics;
   }
@@ -76,6 +76,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     if (entry.kind == format::EntryKind::kViewStart) context_.state.start_epoch();
     if (entry.kind == format::EntryKind::kCommand) {
       const Command command = TRY(format::decode_value<Command>(entry.body, entry.version));
+      context_.sealed_transactions.reset();
       TRY(std::visit([this](const auto& value) { return this->apply_command(value); }, command));
       compactor_.handle_log_change();
     }

@@ -89,10 +89,6 @@ struct LogState {
   Offset get_restorable_offset() const {
     return partial_deletion ? partial_deletion->offset : start_offset;
   }
-  // Kafka's last stable offset: a read_committed client reads only below it.
-  Offset get_stable_offset() const {
-    return std::max(transactions.get_stable_offset(end_offset), get_low_watermark());
-  }
   // The first offset that the segments retain. The records below it are compacted or expired.
   Offset get_segment_start() const { return std::max(start_offset, compaction.end_offset); }
   // Every transaction with a record below it has ended, also among the hidden records.

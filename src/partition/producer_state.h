@@ -23,7 +23,7 @@ struct ProducerBatch {
   std::int32_t record_count = 0;
   Offset base_offset;
   std::int64_t append_time = 0;
-  // That of the stored batch, from Feature::kBatchCrcs. Only a packed window holds it.
+  // See derive_records_crc. From Feature::kBatchCrcs. Only a packed window holds it.
   std::optional<std::uint32_t> crc;
 
   static void visit_fields(auto& self, auto& field) {

@@ -71,8 +71,7 @@ void ProducerTable::apply_batches(Bytes batches, LogTime log_time) {
         .record_count = batch.get_record_count(),
         .base_offset = batch.get_base_offset(),
         .append_time = get_append_time(batch),
-        .crc = stores_crcs_ ? std::optional(batch_field::Crc::load(batch.get_bytes().data()))
-                            : std::nullopt};
+        .crc = stores_crcs_ ? std::optional(derive_records_crc(batch.get_bytes())) : std::nullopt};
     const std::int64_t producer_id = batch.get_producer_id();
     if (run_length < run.size() && !batches.empty() &&
         BatchView(batches).get_producer_id() == producer_id &&

@@ -367,6 +367,12 @@ void stamp_append_time(MutableBytes batch, std::int64_t timestamp) {
   set_max_timestamp(batch, timestamp);
 }
 
+std::uint32_t derive_records_crc(Bytes header) {
+  return remove_crc32c_prefix(batch_field::Crc::load(header.data()),
+                              header.first(kBatchHeaderSize).subspan(batch_field::Crc::kEnd),
+                              BatchView(header).get_size() - kBatchHeaderSize);
+}
+
 Compression get_compression(BatchView batch) {
   return static_cast<Compression>(batch.get_attributes() & kCompressionMask);
 }

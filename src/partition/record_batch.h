@@ -53,6 +53,10 @@ tl::expected<void, BatchError> validate_batch(Buffer& batch, const BatchLimits& 
 // Gives every record of batch the log-append timestamp, and updates the CRC.
 void stamp_append_time(MutableBytes batch, std::int64_t timestamp);
 
+// Returns the CRC-32C of what follows the header of a batch, from that header alone. It omits the
+// base timestamp, which KafkaJS sets anew for each attempt.
+std::uint32_t derive_records_crc(Bytes header);
+
 Compression get_compression(BatchView batch);
 // Whether validate_batch may decompress batch, which need not be valid.
 bool is_compressed(Bytes batch);

@@ -100,8 +100,22 @@ void TransactionHandler::refuse_batch(TransactionalAppendRequest request, Respon
 }
 
 void TransactionHandler::handle_request(UpdateTransactionRequest request, Responder responder) {
-  if (context_.host.is_sealed()) return responder.send_reply(UpdateTransactionReply{});
+  if (context_.host.is_sealed())
+    return responder.send_reply(UpdateTransactionReply{execute_sealed_update(request)});
   updates_.push_back({std::move(request), std::move(responder)});
+}
+
+Status TransactionHandler::execute_sealed_update(const TransactionUpdate& update) {
+  const auto stored = get_table().producers.find(update.producer_id);
+  if (stored == get_table().producers.end() || !stored->second.first_offset) return Status::kOk;
+  const std::optional<Decision> decision = stored->second.find_decision(update);
+  if (!decision) return Status::kOk;
+  std::unique_ptr<TransactionTable>& table = context_.sealed_transactions;
+  if (!table) table = std::make_unique<TransactionTable>(get_table());
+  // The producer has no later batch here, so a client needs no marker to end an aborted range.
+  if (table->producers.at(update.producer_id).first_offset)
+    table->end_transaction(update.producer_id, *decision, context_.state.log.end_offset);
+  return Status::kRetry;
 }
 
 Status TransactionHandler::execute_update(const TransactionUpdate& update) {
@@ -181,7 +195,7 @@ void TransactionHandler::handle_request(const DescribeProducersRequest& /*reques
                                         Responder responder) {
   const auto send_producers = [this](Responder& target) {
     DescribeProducersReply reply{.log_time = context_.get_log_time(),
-                                 .producers = get_table().producers};
+                                 .producers = context_.get_visible_transactions().producers};
     target.send_reply(reply);
   };
   if (context_.host.is_sealed()) return send_producers(responder);
@@ -193,6 +207,7 @@ void TransactionHandler::handle_request(const DescribeProducersRequest& /*reques
 }
 
 void TransactionHandler::stop_leading() {
+  context_.sealed_transactions.reset();
   proposed_.clear();
   unproposed_ids_.clear();
   for (PendingUpdate& pending : std::exchange(updates_, {})) pending.responder.send_not_executed();

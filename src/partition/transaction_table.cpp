@@ -78,16 +78,21 @@ Result<> TransactionTable::apply_batch(BatchView batch, LogTime log_time) {
     producer.change_time = log_time;
   }
   if (!batch.is_marker()) return {};
-  const Decision decision = TRY(parse_marker(batch));
-  const Offset first_offset = *std::exchange(producer.first_offset, std::nullopt);
+  producer.change_time = log_time;
+  end_transaction(found->first, TRY(parse_marker(batch)), batch.get_base_offset());
+  return {};
+}
+
+void TransactionTable::end_transaction(std::int64_t producer_id, Decision decision,
+                                       Offset marker_offset) {
+  TransactionalProducer& producer = producers.at(producer_id);
+  const Offset first_offset = std::exchange(producer.first_offset, std::nullopt).value();
   open_offsets.erase(first_offset);
   producer.end_transaction(decision == Decision::kAbort);
-  producer.change_time = log_time;
   if (decision == Decision::kAbort) {
     aborted_ranges.push_back(
-        {found->first, first_offset, batch.get_base_offset(), get_stable_offset(end_offset)});
+        {producer_id, first_offset, marker_offset, get_stable_offset(end_offset)});
   }
-  return {};
 }
 
 void TransactionTable::apply_command(const TransactionCommand& command) {

@@ -74,6 +74,8 @@ struct TransactionTable {
 
   // batch is transactional.
   Result<> apply_batch(storage::BatchView batch, LogTime log_time);
+  // Ends the open transaction of producer_id, which has records, at marker_offset.
+  void end_transaction(std::int64_t producer_id, Decision decision, Offset marker_offset);
   void apply_command(const TransactionCommand& command);
   // Call it once no batch below start can be read any more.
   void trim_ranges(Offset start);

@@ -177,6 +177,47 @@ TEST_F(Compaction, ReportsARangeThatEveryMemberHasLost) {
       cluster.call_admin(1, "partition.read_replica",
                          {{"topic", "events"}, {"partition", 0}, {"node_id", 1}, {"offset", 0}});
   EXPECT_GT(salvaged.at("damage_end_offset"), 0);
+
+  // Bug 2651.
+  cluster.run_for(10s);
+  const Json status = cluster.call_admin(1, "cluster.status");
+  EXPECT_EQ(status.at("is_healthy"), false);
+  EXPECT_EQ(status.at("is_restart_safe"), true);
+  EXPECT_THAT(status.at("warnings").dump(),
+              testing::HasSubstr("no member of events/0 can read its records at offset=0"));
+  alter_topic("events", {{"cleanup.policy", "delete"}});
+  cluster.retry_request(1, make_deletion(10));
+  cluster.wait_for_status(1, {{"is_healthy", true}});
+}
+
+// Bug 2652. The partition remembers only the last five batches of a producer.
+TEST_F(Compaction, FindsTheOriginalOfAnOldRetryAmongItsRemainingRecords) {
+  const auto make_request = [](std::int32_t sequence, const Values& keys) {
+    std::vector<partition::Record> records;
+    for (const std::string& key : keys) records.push_back({.key = key, .value = "old"});
+    const partition::BatchOptions options{
+        .producer_id = 1, .producer_epoch = 0, .base_sequence = sequence};
+    return protocol::ProduceRequest{
+        .topics = {{"events", {{0, partition::build_batch(records, options)}}}}};
+  };
+  const auto send_retry = [&](std::int32_t sequence, const Values& keys) {
+    return kafka::get_first_partition(cluster.try_request(1, make_request(sequence, keys)).value());
+  };
+  const std::vector<Values> batches{{"x", "a"}, {"b", "x"}, {"x", "x"}};
+  for (const int index : {0, 1, 2})
+    cluster.retry_request(1, make_request(2 * index, batches[index]));
+  for (int sequence = 6; sequence < 11; ++sequence)
+    cluster.retry_request(1, make_request(sequence, {"y"}));
+  append_texts(1, {"x"});
+  cluster.run_for(10s);
+  for (const int index : {0, 1}) {
+    const auto result = send_retry(2 * index, batches[index]);
+    EXPECT_EQ(result.error, protocol::kNoError);
+    EXPECT_EQ(result.base_offset, 2 * index);
+  }
+  EXPECT_NE(send_retry(0, {"x", "other"}).error, protocol::kNoError);
+  EXPECT_TRUE(protocol::is_retriable(send_retry(4, batches[2]).error));
+  EXPECT_THAT(read_log(1), ElementsAre("a=old", "b=old", "y=old", "x"));
 }
 
 TEST_F(Compaction, StartsOnlyAfterTheUndoDelay) {

@@ -1,45 +1,94 @@
 // A partition reports its revert blocker, such as a transactional record, after the revert's start.
 #include "control/policy/formats.h"
 #include "control_model/model_cluster.h"
-#include "known_bug.h"
 
 namespace vrlog::control {
 namespace {
 
+constexpr int kTransactionVersion = get_first_version(Feature::kTransactions).value;
+
 class LateRevertBlocker : public testing::Test {
  protected:
-  LateRevertBlocker() {
-    for (std::uint32_t node = 1; node <= 3; ++node) cluster.start_node(node, "new", 2);
+  void finalize_version(int version) {
+    for (std::uint32_t node = 1; node <= 3; ++node) cluster.start_node(node, "new", version);
     cluster.create_topic("events", 1, 3);
+    cluster.create_topic("canary", 1, 3);
     cluster.call_operation("upgrade.finalize");
-    for (int step = 0; step < 2; ++step) {
+    report_conversion();
+    ASSERT_EQ(formats.level.value, version);
+  }
+
+  void report_conversion() {
+    for (int step = 0; step < 3; ++step) {
       cluster.report_groups();
       cluster.report_format_levels();
       advance_format_change(cluster.view);
     }
-    EXPECT_EQ(formats.level.value, 2);
-    cluster.call_operation("upgrade.revert");
+  }
+
+  void report_blocker() {
     cluster.change_report(kFirstGroup,
                           [](GroupReport& report) { report.revert_blocker = "transactions"; });
-    advance_format_change(cluster.view);
+  }
+
+  int get_version(const std::string& topic) const {
+    return cluster.get_metadata().find_topic(topic)->format_version.value;
   }
 
   ModelCluster cluster{3, 3};
   const FormatState& formats = cluster.get_metadata().formats;
+  const Json revert{{"format_version", kTransactionVersion - 1}};
 };
 
-TEST_F(LateRevertBlocker, RefusesTheRevertBeforeAnyChange) {
-  ASSERT_TRUE(has_error(cluster.try_operation("upgrade.revert", {{"format_version", 1}}),
+// Bug 4751.
+TEST_F(LateRevertBlocker, CancelsTheRevertBeforeACoordinatorConverts) {
+  finalize_version(kTransactionVersion);
+  cluster.call_operation("upgrade.revert", {{"topics", {"canary"}}});
+  report_conversion();
+  EXPECT_EQ(cluster.call_operation("upgrade.revert", revert).at("has_started"), true);
+  EXPECT_EQ(get_version("events"), kTransactionVersion - 1);
+  report_blocker();
+  advance_format_change(cluster.view);
+  EXPECT_EQ(formats.level.value, kTransactionVersion);
+  EXPECT_EQ(get_version("events"), kTransactionVersion);
+  EXPECT_EQ(get_version("canary"), kTransactionVersion - 1);
+  Json poll = revert;
+  poll["is_poll"] = true;
+  EXPECT_TRUE(has_error(cluster.try_operation("upgrade.revert", poll),
                         ErrorCode::kFailedPrecondition, "uses transactions"));
-  expect_known_bug(4751, [&] { EXPECT_EQ(formats.level.value, 2); });
+}
+
+TEST_F(LateRevertBlocker, RefusedPollEndsTheRevert) {
+  finalize_version(kTransactionVersion);
+  cluster.call_operation("upgrade.revert", revert);
+  report_blocker();
+  EXPECT_EQ(cluster.call_operation("upgrade.revert", revert).at("is_complete"), false);
+  EXPECT_FALSE(cluster.try_operation("upgrade.revert", revert));
+  report_conversion();
+  EXPECT_EQ(formats.level.value, kTransactionVersion);
+  EXPECT_EQ(get_version("events"), kTransactionVersion);
+}
+
+TEST_F(LateRevertBlocker, RevertWithoutOneContinuesOnceTheNodesHaveConverted) {
+  finalize_version(kTransactionVersion);
+  cluster.call_operation("upgrade.revert", revert);
+  cluster.report_groups();
+  advance_format_change(cluster.view);
+  EXPECT_EQ(formats.level.value, kTransactionVersion);
+  report_conversion();
+  EXPECT_EQ(formats.floor.value, kTransactionVersion - 1);
 }
 
 // Bug 4973. No node reports a conversion, because each has a replica of the blocked partition.
 TEST_F(LateRevertBlocker, DelaysNoFinalize) {
+  finalize_version(2);
+  cluster.call_operation("upgrade.revert");
+  report_blocker();
+  advance_format_change(cluster.view);
   cluster.call_operation("upgrade.finalize");
   advance_format_change(cluster.view);
   EXPECT_EQ(formats.level.value, 2);
-  EXPECT_EQ(cluster.get_metadata().find_topic("events")->format_version.value, 2);
+  EXPECT_EQ(get_version("events"), 2);
 }
 
 }  // namespace

@@ -252,8 +252,7 @@ class Simulation {
     return is_set;
   }
 
-  // A revert that starts before the partitions report their transactions refuses the producers
-  // until a finalize (bug 4751).
+  // A revert that precedes the first transactional record succeeds, and ends the transactions.
   void finalize_after_revert() {
     bool is_reverted = false;
     cluster_.repeat_admin_call("upgrade.status", json::object(), [&](const Result<json>& status) {

@@ -111,7 +111,10 @@ Result<> wait_until_cluster_healthy(const LocalNode& node, NodeLauncher& launche
   AdminClient client = TRY(create_admin_client(node));
   return poll_nodes(launcher, timeout, [&]() -> Result<std::string> {
     const Json status = TRY(client.call_operation("cluster.status", {{"max_groups", 0}}));
-    if (status.at("is_healthy")) return "";
+    // No wait ends a loss of records.
+    if (status.at("is_healthy") ||
+        (status.value("unreadable_group_count", 0) > 0 && status.at("is_restart_safe")))
+      return "";
     return fmt::format("{} of {} nodes are up, and {} groups are unhealthy",
                        format_value(status.at("live_node_count")),
                        format_value(status.at("node_count")),

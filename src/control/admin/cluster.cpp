@@ -74,6 +74,19 @@ void add_sealed_partitions(const ClusterMetadata& metadata, std::vector<std::str
                                  groups[0].partition));
 }
 
+// They block no restart, because no wait restores such records.
+void add_lost_records(const ClusterView& view, Json& status) {
+  std::size_t group_count = 0;
+  view.get_metadata().for_each_group([&](GroupId group, const Assignment& /*assignment*/) {
+    const GroupObservation* report = view.find_serving_report(group);
+    if (report == nullptr || !report->first_lost_offset || !is_in_service(view, group)) return;
+    if (++group_count > kMaxListedNodeCount) return;
+    status["warnings"].push_back(fmt::format("no member of {} can read its records at offset={}",
+                                             view.format_group(group), *report->first_lost_offset));
+  });
+  status["unreadable_group_count"] = group_count;
+}
+
 bool has_needed_replica(const ClusterView& view, NodeId node) {
   return std::ranges::any_of(view.list_groups(node),
                              [&](GroupId group) { return is_in_service(view, group); });
@@ -287,8 +300,11 @@ Result<Json> get_cluster_status(ClusterView& view, const Arguments& arguments) {
   add_node_status(view, status, blockers);
   add_group_status(view, max_groups, status, blockers);
   add_capacity_status(view, status);
+  add_lost_records(view, status);
   status["is_healthy"] = has_quorum && status["live_node_count"] == status["node_count"] &&
-                         status["impaired_node_count"] == 0 && status["unhealthy_group_count"] == 0;
+                         status["impaired_node_count"] == 0 &&
+                         status["unhealthy_group_count"] == 0 &&
+                         status["unreadable_group_count"] == 0;
   status["is_restart_safe"] = blockers.empty();
   status["restart_blockers"] = blockers;
   return status;

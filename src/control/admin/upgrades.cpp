@@ -91,7 +91,7 @@ void add_roll_status(const ClusterView& view, Json& status) {
 
 void add_format_status(const ClusterView& view, Json& status) {
   const ClusterMetadata& metadata = view.get_metadata();
-  bool is_pending = metadata.formats.pending_finalize ||
+  bool is_pending = metadata.formats.pending_finalize || metadata.formats.pending_revert ||
                     metadata.formats.floor > get_active_versions(metadata).max;
   std::map<FormatVersion, std::size_t> group_counts;
   metadata.for_each_group([&](GroupId group, const Assignment& assignment) {
@@ -263,10 +263,17 @@ Result<Json> revert_upgrade(ClusterView& view, const Arguments& arguments) {
                       "cannot revert: no format version precedes {}", format::kFormat1);
   }
   const auto has_started = [&] {
+    if (const auto& pending = metadata.formats.pending_revert; pending && pending->topics == topics)
+      return version + 1 >= metadata.formats.level;
     return !metadata.formats.pending_finalize &&
            get_active_versions(metadata, topics).max <= version;
   };
-  if (!has_started()) TRY(check_may_start(arguments, "revert"));
+  if (const Result<> may_start = check_may_start(arguments, "revert");
+      !may_start && !has_started()) {
+    // A blocker may have cancelled it.
+    TRY(check_revert(view, version, topics));
+    TRY(may_start);
+  }
   if (!named_version && topics.empty() && version + 1 < get_active_versions(metadata).max)
     return announce_revert_version(view, version);
   Json json = make_format_progress_json(view, version, TRY(revert_format(view, version, topics)));

@@ -11,6 +11,8 @@
 namespace vrlog::control {
 namespace {
 
+constexpr FormatVersion kTransactionVersion = get_first_version(Feature::kTransactions);
+
 bool is_selected(const std::set<TopicId>& topics, TopicId topic) {
   return topics.empty() || topics.contains(topic);
 }
@@ -33,6 +35,7 @@ void clamp_versions(ClusterView& view, const std::set<TopicId>& selection,
                     format::VersionRange range) {
   FormatState formats = view.get_metadata().formats;
   formats.pending_finalize.reset();
+  formats.pending_revert.reset();
   if (selection.empty() && !range.contains(formats.level)) {
     const bool skips_version =
         range.min > formats.level + 1 && has_feature(range.min, Feature::kPreviousLevel);
@@ -99,6 +102,8 @@ std::string find_unconverted_node(const ClusterView& view) {
 std::string find_unfinished_step(const ClusterView& view, const std::set<TopicId>& topics) {
   std::string step = find_unconverted_group(view, topics);
   if (step.empty()) step = find_unconverted_node(view);
+  if (step.empty() && view.get_metadata().formats.pending_revert)
+    step = "the internal topics have not started to convert";
   if (step.empty() &&
       view.get_metadata().formats.floor > get_active_versions(view.get_metadata()).max) {
     step = "the format floor has not been lowered";
@@ -147,6 +152,79 @@ bool drops_anonymous_restriction(const ClusterMetadata& metadata, FormatVersion 
          });
 }
 
+Result<> check_topic_count(const ClusterMetadata& metadata, std::size_t count,
+                           std::string_view advice) {
+  const std::size_t limit = get_max_delta_size(metadata) / sizeof(TopicId);
+  if (count <= limit) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the count={} of topics exceeds the limit={} of the node with the smallest "
+                    "wal_size; {}",
+                    count, limit, advice);
+}
+
+// Returns the topics with records of revert that are not at version, with that version.
+std::vector<TopicDefinition> change_reverted_topics(const ClusterMetadata& metadata,
+                                                    const PendingRevert& revert,
+                                                    FormatVersion version) {
+  std::vector<TopicDefinition> topics;
+  for (const auto& [id, topic] : metadata.topics) {
+    if (is_selected(revert.topics, id) && !topic->is_internal() &&
+        !revert.older_topics.contains(id) && topic->format_version != version)
+      topics.emplace_back(*topic).format_version = version;
+  }
+  return topics;
+}
+
+void cancel_pending_revert(ClusterView& view, const Error& cause) {
+  FormatState formats = view.get_metadata().formats;
+  log_warning("event=revert_cancelled cause={:?}", cause.message);
+  // The last change removes it, so that the next control primary resumes from any prefix.
+  change_formats(view, formats,
+                 change_reverted_topics(view.get_metadata(), formats.pending_revert.value(),
+                                        kTransactionVersion));
+  formats.pending_revert.reset();
+  change_formats(view, formats);
+}
+
+// A partition can take a transactional record until it has converted, and can convert back without
+// a loss. A coordinator cannot, because it drops its transactional IDs, so it converts last.
+void advance_pending_revert(ClusterView& view) {
+  const FormatState formats = view.get_metadata().formats;
+  const PendingRevert& revert = formats.pending_revert.value();
+  constexpr FormatVersion kVersion = kTransactionVersion - 1;
+  if (auto topics = change_reverted_topics(view.get_metadata(), revert, kVersion); !topics.empty())
+    return change_formats(view, formats, std::move(topics));
+  // The report of a group alone can be from before a cancelled revert.
+  const bool is_converted =
+      find_unconverted_group(view, revert.topics).empty() && find_unconverted_node(view).empty();
+  // A blocked group need not represent its class until the others have converted.
+  const auto get_blocker = [](const GroupReport& report) {
+    return report.format_version >= kTransactionVersion ? report.revert_blocker : "";
+  };
+  if (!is_converted && find_group_problem(view, revert.topics, get_blocker).empty()) return;
+  if (const Result<> allowed = check_revert(view, kVersion, revert.topics); !allowed)
+    return cancel_pending_revert(view, allowed.error());
+  if (is_converted) clamp_versions(view, revert.topics, {.max = kVersion});
+}
+
+Result<> start_pending_revert(ClusterView& view, const std::set<TopicId>& topics) {
+  FormatState formats = view.get_metadata().formats;
+  PendingRevert revert{.topics = topics};
+  for (const auto& [id, topic] : view.get_metadata().topics) {
+    if (is_selected(topics, id) && topic->format_version < kTransactionVersion)
+      revert.older_topics.insert(id);
+  }
+  TRY(check_topic_count(view.get_metadata(), topics.size() + revert.older_topics.size(),
+                        "name fewer, or finalize those that are reverted already"));
+  formats.pending_finalize.reset();
+  formats.pending_revert = revert;
+  change_formats(view, formats,
+                 change_reverted_topics(view.get_metadata(), revert, kTransactionVersion - 1));
+  return {};
+}
+
+}  // namespace
+
 Result<> check_revert(const ClusterView& view, FormatVersion version,
                       const std::set<TopicId>& topics) {
   for (const auto& node : view.list_nodes()) {
@@ -189,6 +267,10 @@ Result<> check_revert(const ClusterView& view, FormatVersion version,
         report != nullptr ? report->format_version
                           : view.get_metadata().find_topic(group.topic)->format_version;
     if (!result || !is_selected(topics, group.topic) || group_version <= version) return;
+    // No transaction opens any more, and those of a coordinator end by their timeouts.
+    if (group.topic == kConsumerGroupTopic && group_version >= kTransactionVersion &&
+        view.get_metadata().formats.level < kTransactionVersion && !assignment.is_sealed)
+      return;
     if (assignment.is_sealed && view.find_serving_report(group) == nullptr) {
       result = make_error(ErrorCode::kFailedPrecondition,
                           "cannot revert to format version {}: {} is sealed and has no primary to "
@@ -202,8 +284,6 @@ Result<> check_revert(const ClusterView& view, FormatVersion version,
   });
   return result;
 }
-
-}  // namespace
 
 Result<> check_build_versions(const ClusterMetadata& metadata, format::VersionRange versions) {
   if (versions.max < metadata.formats.floor) {
@@ -275,13 +355,7 @@ Result<std::string> finalize_format(ClusterView& view, FormatVersion version,
         lowest);
   }
   if (version == lowest) return find_unfinished_step(view, topics);
-  if (const std::size_t limit = get_max_delta_size(view.get_metadata()) / sizeof(TopicId);
-      topics.size() > limit) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the count={} of topics exceeds the limit={} of the node with the smallest "
-                      "wal_size; finalize fewer at a time",
-                      topics.size(), limit);
-  }
+  TRY(check_topic_count(view.get_metadata(), topics.size(), "finalize fewer at a time"));
   if (!formats.pending_finalize) {
     const std::vector<std::string> blockers = list_finalize_blockers(view, version);
     if (!blockers.empty()) {
@@ -293,6 +367,7 @@ Result<std::string> finalize_format(ClusterView& view, FormatVersion version,
     std::string delay = find_finalize_delay(view, topics);
     if (!delay.empty()) return delay;
     view.default_revert_version.reset();
+    formats.pending_revert.reset();
     formats.pending_finalize = {
         .version = version, .previous_floor = formats.floor, .topics = topics};
     formats.floor = std::max(formats.floor, version);
@@ -311,7 +386,15 @@ Result<std::string> revert_format(ClusterView& view, FormatVersion version,
         highest);
   }
   // A group can start to use a newer feature until its primary learns of the revert.
-  TRY(check_revert(view, version, topics));
+  const Result<> allowed = check_revert(view, version, topics);
+  const std::optional<PendingRevert>& pending = view.get_metadata().formats.pending_revert;
+  // An operation that fails changes nothing, so only the next call is refused.
+  if (!allowed && pending && pending->topics == topics) {
+    cancel_pending_revert(view, allowed.error());
+    return allowed.error().message;
+  }
+  TRY(allowed);
+  if (pending) return find_unfinished_step(view, {});
   if (highest > version) {
     // Only a serving primary can say whether its group uses a newer feature, and it reports those
     // of its own version. Each call therefore goes back at most one version.
@@ -321,7 +404,15 @@ Result<std::string> revert_format(ClusterView& view, FormatVersion version,
                  : "";
     });
     if (!delay.empty()) return delay;
-    clamp_versions(view, topics, {.max = highest - 1});
+    const bool ends_transactions =
+        highest == kTransactionVersion && view.get_metadata().formats.level == highest;
+    if (!ends_transactions) {
+      clamp_versions(view, topics, {.max = highest - 1});
+    } else if (view.can_use_feature(Feature::kTransactions)) {
+      TRY(start_pending_revert(view, topics));
+    } else {
+      return fmt::format("the control group is converting to format version {}", highest);
+    }
     if (highest - 1 > version)
       return fmt::format("the groups are converting to format version {}", highest - 1);
   }
@@ -358,6 +449,7 @@ void advance_format_change(ClusterView& view) {
     }
     return;
   }
+  if (formats.pending_revert) return advance_pending_revert(view);
   if (view.unrecorded_previous_level && view.can_use_feature(Feature::kPreviousLevel)) {
     formats.previous_level = std::exchange(view.unrecorded_previous_level, std::nullopt);
     view.change_metadata({.formats = formats});

@@ -25,6 +25,10 @@ Result<std::string> finalize_format(ClusterView& view, FormatVersion version,
 Result<std::string> revert_format(ClusterView& view, FormatVersion version,
                                   const std::set<TopicId>& topics);
 
+// Fails if the metadata, a node or the last report of a group rules out that revert.
+Result<> check_revert(const ClusterView& view, FormatVersion version,
+                      const std::set<TopicId>& topics);
+
 // Gives up a finalize that has changed no topic yet.
 void cancel_pending_finalize(ClusterView& view);
 

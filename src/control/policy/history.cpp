@@ -37,6 +37,7 @@ void merge_formats(const ClusterMetadata& metadata, MetadataVersion merge_versio
                    MetadataDelta& records) {
   FormatState& formats = *records.formats;
   formats.pending_finalize.reset();
+  formats.pending_revert.reset();
   formats.change_version = merge_version;
   const bool has_older_node = std::ranges::any_of(records.nodes, [&](const NodeInfo& node) {
     return node.state != NodeState::kDecommissioned &&

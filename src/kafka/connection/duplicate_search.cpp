@@ -45,14 +45,23 @@ class DuplicateSearch : public std::enable_shared_from_this<DuplicateSearch> {
     if (is_first) range_start_ = log->end_offset.value;
     Bytes batches = reply.data;
     while (const auto stored = storage::take_batch(batches)) {
+      const std::int64_t start = stored->get_base_offset().value;
+      // Compaction ends a batch at its last remaining record, and leaves a gap behind it.
+      if (const Buffer shorter = std::exchange(shorter_candidate_, {});
+          !shorter.empty() &&
+          start - partition::BatchView(shorter).get_base_offset().value >= batch_.record_count)
+        return compare_candidate(shorter, log->start_offset);
+      if (start > position_) last_gap_end_ = std::max(last_gap_end_, start);
       position_ = stored->get_end_offset().value;
-      if (stored->get_producer_id() != batch_.producer_id) continue;
-      has_predecessor_ |= !is_successor(*stored);
-      if (stored->get_producer_epoch() == batch_.producer_epoch &&
-          stored->get_base_sequence() == batch_.base_sequence &&
-          stored->get_record_count() == batch_.record_count) {
+      if (stored->get_producer_id() != batch_.producer_id || stored->is_marker()) continue;
+      if (!is_successor(*stored)) predecessor_start_ = std::max(predecessor_start_, start);
+      if (stored->get_producer_epoch() != batch_.producer_epoch ||
+          stored->get_base_sequence() != batch_.base_sequence)
+        continue;
+      if (stored->get_offset_count() == batch_.record_count)
         return compare_candidate(Buffer::copy_from(stored->get_bytes()), log->start_offset);
-      }
+      if (stored->get_offset_count() < batch_.record_count && position_ < log->end_offset.value)
+        shorter_candidate_ = Buffer::copy_from(stored->get_bytes());
     }
     continue_search(log->start_offset);
   }
@@ -74,12 +83,17 @@ class DuplicateSearch : public std::enable_shared_from_this<DuplicateSearch> {
   }
 
   void continue_search(Offset start_offset) {
-    if (position_ >= range_end_ && !has_predecessor_) {
+    if (position_ >= range_end_ && predecessor_start_ < 0) {
       range_end_ = range_start_;
       position_ = range_start_ = std::max(range_end_ - range_length_, start_offset.value);
       range_length_ += range_length_ / 2;
     }
-    if (position_ >= range_end_) return on_done_({.status = Status::kOutOfOrderSequence});
+    if (position_ >= range_end_ && shorter_candidate_.empty()) {
+      // After a sequence error a client sends the records as new ones, which would replace later
+      // values if compaction has removed the original.
+      const bool may_be_removed = last_gap_end_ > predecessor_start_;
+      return on_done_({.status = may_be_removed ? Status::kRetry : Status::kOutOfOrderSequence});
+    }
     if (context_.loop.get_monotonic_time() >= deadline_)
       return on_done_({.status = Status::kRetry});
     read_log(kReadSize);
@@ -102,8 +116,12 @@ class DuplicateSearch : public std::enable_shared_from_this<DuplicateSearch> {
   std::int64_t range_end_ = 0;
   std::int64_t position_ = 0;
   std::int64_t range_length_ = kFirstRangeLength;
-  // The current range has an earlier batch of the producer, so no older range has the original.
-  bool has_predecessor_ = false;
+  // The start of the producer's last earlier batch, or -1. No older range has the original.
+  std::int64_t predecessor_start_ = -1;
+  // The highest end of offsets that belong to no batch, or -1.
+  std::int64_t last_gap_end_ = -1;
+  // The batch before position_, if it has the base sequence of batch_ and fewer offsets.
+  Buffer shorter_candidate_;
 };
 
 }  // namespace

@@ -12,7 +12,8 @@ namespace vrlog::kafka {
 // by partition::compare_batches.
 //
 // on_done gets kOk with the original's offset, kOutOfOrderSequence if there is none, or kRetry if
-// the log could not be read, or not within the search's timeout.
+// the log could not be read, or not within the search's timeout, or if compaction may have removed
+// all records of the original.
 void find_original_batch(ServerContext& context, const BatchIdentity& batch, Buffer records,
                          Function<void(partition::AppendReply)> on_done);
 

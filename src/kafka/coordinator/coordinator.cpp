@@ -495,7 +495,8 @@ class Coordinator final : public vsr::StateMachine {
     // A session may have expired since the last tick.
     group.check_timeouts();
     const std::optional<OffsetMap> offsets = find_latest_offsets(query.group_id);
-    if (!group.get_record().members.empty()) {
+    if (!group.get_record().members.empty() ||
+        !offset_participant_.list_pending_partitions(query.group_id, fence_).empty()) {
       response.error = kNonEmptyGroup;
     } else if (!offsets) {
       response.error = kGroupIdNotFound;
@@ -514,8 +515,9 @@ class Coordinator final : public vsr::StateMachine {
       if (!partitions.empty() && get_topic_status_(partitions.front().topic) != TopicStatus::kLive)
         return replies_.add_response(requester, DeleteOffsetsResponse{.error = kDeletedTopicId});
     }
-    OffsetDeletion deletion = plan_offset_deletion(query, get_group(query.group_id).get_record(),
-                                                   find_latest_offsets(query.group_id));
+    OffsetDeletion deletion = plan_offset_deletion(
+        query, get_group(query.group_id).get_record(), find_latest_offsets(query.group_id),
+        offset_participant_.list_pending_partitions(query.group_id, fence_));
     if (!deletion.offsets.empty()) {
       offset_participant_.discard_offsets(query.group_id, &deletion.offsets);
       for (const OffsetMap& part : prepare_deletion(query.group_id, deletion.offsets)) {

@@ -14,14 +14,17 @@ std::string make_archive_prefix(std::string_view group_id) {
 }  // namespace
 
 OffsetDeletion plan_offset_deletion(const DeleteOffsetsQuery& query, const GroupRecord& record,
-                                    const std::optional<OffsetMap>& offsets) {
+                                    const std::optional<OffsetMap>& offsets,
+                                    const std::set<GroupId>& pending_partitions) {
   if (!offsets) return {{.error = protocol::kGroupIdNotFound}};
   if (!record.members.empty() && record.protocol_type != "consumer")
     return {{.error = protocol::kNonEmptyGroup}};
   const auto subscribed_topics = record.list_subscribed_topics();
   OffsetDeletion deletion;
   for (const auto& [topic, partitions] : query.partitions) {
-    if (!subscribed_topics || subscribed_topics->contains(topic)) {
+    const bool is_pending = std::ranges::any_of(
+        partitions, [&](GroupId partition) { return pending_partitions.contains(partition); });
+    if (is_pending || !subscribed_topics || subscribed_topics->contains(topic)) {
       deletion.response.subscribed_topics.push_back(topic);
       continue;
     }

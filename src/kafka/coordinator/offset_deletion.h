@@ -14,7 +14,8 @@ struct OffsetDeletion {
 
 // record has the group's current members. offsets has no value if the group does not exist.
 OffsetDeletion plan_offset_deletion(const DeleteOffsetsQuery& query, const GroupRecord& record,
-                                    const std::optional<OffsetMap>& offsets);
+                                    const std::optional<OffsetMap>& offsets,
+                                    const std::set<GroupId>& pending_partitions);
 
 // Each part exceeds an encoded size of max_size by at most one offset.
 std::vector<OffsetMap> split_offsets(const OffsetMap& offsets, std::size_t max_size);

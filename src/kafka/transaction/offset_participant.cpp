@@ -82,10 +82,30 @@ void OffsetParticipant::execute_update(const partition::TransactionUpdate& updat
   store_producer(update.producer_id, std::move(producer));
 }
 
-void OffsetParticipant::discard_offsets(const std::string& group_id, const OffsetMap* offsets) {
+std::set<std::int64_t> OffsetParticipant::list_producer_ids() const {
   std::set<std::int64_t> producer_ids = state_.get_transactions().get_committing_ids();
   for (const auto& [producer_id, proposed] : proposed_) producer_ids.insert(producer_id);
-  for (const std::int64_t producer_id : producer_ids) {
+  return producer_ids;
+}
+
+std::set<GroupId> OffsetParticipant::list_pending_partitions(const std::string& group_id,
+                                                             const QueryFence& fence) const {
+  std::set<GroupId> partitions;
+  for (const std::int64_t producer_id : list_producer_ids()) {
+    const OffsetProducer producer = get_producer(producer_id);
+    for (const OffsetsCommitted& commit : producer.commits) {
+      if (commit.group_id != group_id) continue;
+      for (const auto& [partition, offset] : commit.offsets) {
+        if (!fence.has_later_change(group_id, partition, commit.origin.version))
+          partitions.insert(partition);
+      }
+    }
+  }
+  return partitions;
+}
+
+void OffsetParticipant::discard_offsets(const std::string& group_id, const OffsetMap* offsets) {
+  for (const std::int64_t producer_id : list_producer_ids()) {
     OffsetProducer producer = get_producer(producer_id);
     if (erase_offsets(producer, group_id, offsets))
       store_producer(producer_id, std::move(producer));

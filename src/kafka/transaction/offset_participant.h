@@ -5,6 +5,7 @@
 #include "base/lifetime.h"
 #include "kafka/coordinator/coordinator_state.h"
 #include "kafka/coordinator/queries.h"
+#include "kafka/coordinator/query_fence.h"
 #include "kafka/coordinator/reply_queue.h"
 
 namespace vrlog::kafka {
@@ -25,7 +26,12 @@ class OffsetParticipant {
   // Passes each commit of a transaction that update commits to publish_commit.
   void execute_update(const partition::TransactionUpdate& update,
                       absl::FunctionRef<void(OffsetsCommitted)> publish_commit);
-  // Removes the partitions of offsets, or all if that is null, from the open transactions.
+  // Returns the partitions whose offset a transaction can still set, with the proposed changes.
+  // Deleting such an offset would tear that transaction.
+  std::set<GroupId> list_pending_partitions(const std::string& group_id,
+                                            const QueryFence& fence) const;
+  // Removes the partitions of offsets, or all if that is null, from the open transactions. Later
+  // commits must have replaced them.
   void discard_offsets(const std::string& group_id, const OffsetMap* offsets);
   // Reads the applied state.
   std::set<GroupId> list_unstable_partitions(const std::string& group_id) const;
@@ -38,6 +44,8 @@ class OffsetParticipant {
     std::size_t unapplied_count = 0;
   };
 
+  // Includes each producer that has a commit.
+  std::set<std::int64_t> list_producer_ids() const;
   // Includes the proposed changes. An unknown producer has the initial state.
   OffsetProducer get_producer(std::int64_t producer_id) const;
   void store_producer(std::int64_t producer_id, OffsetProducer producer);

@@ -107,22 +107,27 @@ TransactionResponse TransactionCoordinator::check_producer(const ProducerQuery& 
 }
 
 // Changes nothing for the repetition of a query that has started the current epoch.
-KafkaError TransactionCoordinator::start_epoch(const InitQuery& query) {
+TransactionResponse TransactionCoordinator::start_epoch(const InitQuery& query) {
   const Checksum checksum =
       compute_checksum(format::encode_value(query.sender, partition::kTransactionVersion));
   const TransactionRecord* known = find_record(query.transactional_id);
   if (known == nullptr) {
     if (owner_.state.get_records().get_row_count() >= kMaxTransactionalIdCount)
-      return kPolicyViolation;
-    if (owner_.host.is_disk_full()) return kCoordinatorNotAvailable;
+      return {kPolicyViolation};
+    if (owner_.host.is_disk_full()) return {kCoordinatorNotAvailable};
   } else if (known->init_checksum == checksum) {
-    return kNoError;
+    return {};
   } else if (query.producer.producer_id >= 0 && query.producer != known->get_producer()) {
-    if (query.producer != known->previous_producer) return kProducerFenced;
-    if (known->init_checksum) return kNoError;
+    if (query.producer != known->previous_producer) return {kProducerFenced};
+    if (known->init_checksum) return {};
+  } else if (query.producer.producer_id < 0 && known->position.is_open) {
+    // It may be an abandoned attempt of the producer that it would fence. The proof is for the
+    // epoch, because a busy producer would outdate one for the fence's version.
+    const std::uint64_t version = known->position.epoch + 1;
+    if (query.sender.proven_version != version) return {kConcurrentTransactions, version};
   }
   const bool needs_producer_id = known == nullptr || known->position.epoch >= kMaxClientEpoch;
-  if (needs_producer_id && !query.new_producer_id) return kNeedsProducerId;
+  if (needs_producer_id && !query.new_producer_id) return {kNeedsProducerId};
 
   TransactionRecord& record = activate_id(query.transactional_id).record;
   const auto next_epoch =
@@ -138,12 +143,12 @@ KafkaError TransactionCoordinator::start_epoch(const InitQuery& query) {
   record.timeout_ms = query.timeout_ms;
   record.start_time_ms = -1;
   store_record(query.transactional_id);
-  return kNoError;
+  return {};
 }
 
 void TransactionCoordinator::handle_query(const InitQuery& query, Requester& requester) {
-  if (const KafkaError error = start_epoch(query); error != kNoError)
-    return owner_.replies.add_response(requester, TransactionResponse{error});
+  if (const TransactionResponse refusal = start_epoch(query); refusal.error != kNoError)
+    return owner_.replies.add_response(requester, refusal);
   respond_after_decisions(
       query.transactional_id, requester,
       TransactionResponse{.producer = find_record(query.transactional_id)->get_producer()});

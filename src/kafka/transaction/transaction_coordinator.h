@@ -89,7 +89,7 @@ class TransactionCoordinator {
   ActiveId& activate_id(const std::string& transactional_id);
   void store_record(const std::string& transactional_id);
   TransactionResponse check_producer(const ProducerQuery& query) const;
-  protocol::KafkaError start_epoch(const InitQuery& query);
+  TransactionResponse start_epoch(const InitQuery& query);
   // Aborts the open transaction, and ends the epoch.
   void fence_producer(const std::string& transactional_id, std::string_view reason);
   // Sends response once the changes so far are applied, and the decisions in them delivered.

@@ -422,6 +422,7 @@ std::optional<control::GroupReport> PrimaryReconciler::take_report(MonotonicTime
                               .format_version = protocol.get_format_version(),
                               .digest_state = get_reported_digest_state(progress)};
   report.revert_blocker = replica_.get_machine().find_revert_blocker(report.format_version - 1);
+  report.first_lost_offset = replica_.find_first_lost_offset();
   for (const vsr::ReplicaProgress& peer : progress) {
     if (peer.is_voting && peer.is_caught_up) report.in_sync_nodes.push_back(peer.identity.node);
   }

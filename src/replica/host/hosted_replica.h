@@ -82,6 +82,9 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   }
   // Whether a state transfer or a repair of records is running.
   bool is_transferring() const { return transfer_ || (repair_ && repair_->is_running()); }
+  std::optional<Offset> find_first_lost_offset() const {
+    return repair_ ? repair_->find_first_lost_offset() : std::nullopt;
+  }
   SnapshotScheduler& get_snapshot_scheduler() { return context_.snapshots; }
   storage::ShardStore& get_store() const { return context_.store; }
   SnapshotWorker& get_snapshot_worker() { return snapshot_worker_; }

@@ -102,11 +102,14 @@ void RangeReplicator::review_files() {
     retry_timer_->start_timer(Duration::zero());
 }
 
+bool RangeReplicator::is_file_lost(const format::RangeFile& file) const {
+  const auto found = failure_counts_.find(file);
+  return found != failure_counts_.end() && found->second >= kMaxAwaitedFailureCount;
+}
+
 bool RangeReplicator::has_repairable_damage() const {
-  return std::ranges::any_of(store_.list_missing_files(), [this](const format::RangeFile& file) {
-    const auto found = failure_counts_.find(file);
-    return found == failure_counts_.end() || found->second < kMaxAwaitedFailureCount;
-  });
+  return !std::ranges::all_of(store_.list_missing_files(),
+                              std::bind_front(&RangeReplicator::is_file_lost, this));
 }
 
 void RangeReplicator::copy_next_file() {

@@ -21,6 +21,8 @@ class RangeReplicator {
   Result<OfferRangeFile::Reply> handle_offer(const OfferRangeFile& offer);
   // Starts copying if a file is missing.
   void review_files();
+  // Whether the members have repeatedly failed to supply file.
+  bool is_file_lost(const format::RangeFile& file) const;
   // Whether a file is missing that another member may still supply.
   bool has_repairable_damage() const;
 

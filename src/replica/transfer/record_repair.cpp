@@ -57,11 +57,26 @@ void RecordRepair::review_damage() {
   request_chunk();
 }
 
+bool RecordRepair::is_range_lost(vsr::OffsetRange damage) const {
+  const auto range = unrepairable_ranges_.lower_bound(damage.end);
+  return range != unrepairable_ranges_.end() && range->second <= damage.start;
+}
+
+std::optional<Offset> RecordRepair::find_first_lost_offset() const {
+  for (const format::RangeFile& file : records_.get_range_store().list_missing_files()) {
+    if (range_replicator_ && range_replicator_->is_file_lost(file)) return file.start;
+  }
+  for (auto damage = records_.find_damaged_range(); damage;
+       damage = records_.find_damaged_range(damage->end)) {
+    if (is_range_lost(*damage)) return damage->start;
+  }
+  return std::nullopt;
+}
+
 bool RecordRepair::has_repairable_damage() const {
   for (auto damage = records_.find_damaged_range(); damage;
        damage = records_.find_damaged_range(damage->end)) {
-    const auto range = unrepairable_ranges_.lower_bound(damage->end);
-    if (range == unrepairable_ranges_.end() || range->second > damage->start) return true;
+    if (!is_range_lost(*damage)) return true;
   }
   return range_replicator_ && range_replicator_->has_repairable_damage();
 }

@@ -21,10 +21,13 @@ class RecordRepair {
   // Starts repairing if the store reports damage, and stops if it reports none.
   void review_damage();
   bool is_running() const { return lifetime_ || records_.has_damage(); }
+  // Returns the start of the first damage that the other members have failed to supply.
+  std::optional<Offset> find_first_lost_offset() const;
   // The first call creates it.
   RangeReplicator& get_range_replicator();
 
  private:
+  bool is_range_lost(vsr::OffsetRange damage) const;
   bool has_repairable_damage() const;
   void report_damage();
   void stop_repair();

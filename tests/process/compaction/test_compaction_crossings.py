@@ -37,7 +37,6 @@ def wait_for_offsets(cluster, expected_offsets):
 
 
 @pytest.mark.bug(4965)
-@pytest.mark.known_bug(4965)
 def test_retry_with_new_timestamps_of_a_removed_batch_gets_its_offset(source):
     source.create_topic(TOPIC, 1, 1, COMPACTED)
     with NodeClient(source, 1) as client:
@@ -49,8 +48,7 @@ def test_retry_with_new_timestamps_of_a_removed_batch_gets_its_offset(source):
         append_batches(source, ("deleted", None))
         wait_for_offsets(source, [1])
         result = client.append_batch(retry)
-    with check_symptom():
-        assert (result, list_offsets(source)) == ((0, 0), [1])
+    assert (result, list_offsets(source)) == ((0, 0), [1])
 
 
 @pytest.mark.bug(4964)

@@ -1,5 +1,7 @@
 """A consumer that sends no leader epochs is served at its offset in a recreated topic."""
 
+import contextlib
+
 import pytest
 
 from harness.scenarios.appends import append_values
@@ -8,21 +10,63 @@ from harness.scenarios.restored_topics import (CommittedOffsetRequest, call_unti
                                                commit_position)
 from harness.symptoms import check_symptom
 from kafka import KafkaConsumer, TopicPartition
+from kafka.errors import CommitFailedError
 
 pytestmark = pytest.mark.bug(256)
 
 OFFSET_OUT_OF_RANGE = 1
 
 
+def recreate_topic(cluster):
+    cluster.run_admin("topic", "delete", "events")
+    cluster.create_topic("events", 1, 1)
+    append_values(cluster, 1, [b"first", b"second"])
+
+
 @pytest.mark.known_bug(256)
-def test_position_in_deleted_topic_is_out_of_range(start_fault_cluster, connect_client):
+def test_kafka_python_skips_no_record(start_fault_cluster, request):
+    cluster = start_fault_cluster(1, 1, 1)
+    append_values(cluster, 1, [b"old"])
+    consumer = KafkaConsumer(bootstrap_servers=cluster.bootstrap, auto_offset_reset="earliest",
+                             api_version=(2, 1), consumer_timeout_ms=60_000)
+    request.addfinalizer(consumer.close)
+    consumer.assign([TopicPartition("events", 0)])
+    assert next(consumer).value == b"old"
+    recreate_topic(cluster)
+    value = next(consumer).value
+    with check_symptom():
+        assert value == b"first"
+
+
+@pytest.mark.bug(165)
+@pytest.mark.known_bug(165)
+def test_late_commit_of_kafka_python_member_skips_no_record(start_fault_cluster, request):
+    cluster = start_fault_cluster(1, 1, 1)
+    append_values(cluster, 1, [b"old"])
+    consumer = KafkaConsumer("events", group_id="billing", bootstrap_servers=cluster.bootstrap,
+                             auto_offset_reset="earliest", enable_auto_commit=False,
+                             api_version=(2, 1), consumer_timeout_ms=60_000)
+    request.addfinalizer(consumer.close)
+    assert next(consumer).value == b"old"
+    recreate_topic(cluster)
+    with contextlib.suppress(CommitFailedError):
+        consumer.commit()
+    value = next(consumer).value
+    with check_symptom():
+        assert value == b"first"
+
+
+@pytest.mark.known_bug(256)
+@pytest.mark.parametrize("should_reconnect", [False, True])
+def test_position_in_deleted_topic_is_out_of_range(start_fault_cluster, connect_client,
+                                                   should_reconnect):
     cluster = start_fault_cluster(1, 1, 1)
     append_values(cluster, 1, [b"old"])
     client = connect_client(cluster, 1)
     assert fetch_partition(client, 0, -1)[0] == 0
-    cluster.run_admin("topic", "delete", "events")
-    cluster.create_topic("events", 1, 1)
-    append_values(cluster, 1, [b"first", b"second"])
+    recreate_topic(cluster)
+    if should_reconnect:
+        client = connect_client(cluster, 1)
     error, _ = fetch_partition(client, 1, -1)
     with check_symptom():
         assert error == OFFSET_OUT_OF_RANGE

@@ -28,12 +28,16 @@ def test_cluster_is_unhealthy_during_repair(start_fault_cluster):
 
 
 def test_lost_records_block_no_roll(start_fault_cluster):
+    def has_reported_loss():
+        status = cluster.query_admin("cluster", "status", expected_status=None)
+        return status["is_restart_safe"] and status["unreadable_group_count"] == 1
+
     cluster = start_fault_cluster(**OPTIONS)
     fill_segments(cluster, 3)
     remove_all_segments(cluster, cluster.node_ids)
-    cluster.wait_until_healthy()
+    wait_until(has_reported_loss, "the report of the loss")
     for node_id in cluster.node_ids:
         upgrade_node(cluster, node_id, VRLOG)
-    cluster.wait_until_healthy()
+    wait_until(has_reported_loss, "the report of the loss")
     wait_until(lambda: not cluster.call_node(1, "node.status")["restart_blocker"], "readiness")
     assert all(is_damaged(cluster, node_id) for node_id in cluster.node_ids)

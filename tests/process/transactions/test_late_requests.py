@@ -6,7 +6,6 @@ from harness.commands import wait_until
 from harness.scenarios.transaction_requests import (
     AddOffsetsRequest, EndRequest, InitRequest, call_until_success, initialize_producer,
     make_offset_commit)
-from harness.symptoms import check_symptom
 
 
 @pytest.mark.parametrize("is_first_attempt_applied", [
@@ -51,7 +50,6 @@ def test_retry_of_commit_succeeds_after_fencing(start_fault_cluster, connect_cli
     assert response.error_code == 0
 
 
-@pytest.mark.known_bug(5974)
 @pytest.mark.bug(5974)
 def test_late_initialization_ends_no_transaction(start_fault_cluster, connect_client):
     """The FIN of the abandoned connection arrives after its request."""
@@ -61,5 +59,4 @@ def test_late_initialization_ends_no_transaction(start_fault_cluster, connect_cl
     call_until_success(client, AddOffsetsRequest(*producer, "group"))
     abandoned_client.call_api(InitRequest("billing", 60_000))
     response = client.call_api(EndRequest(*producer, True))
-    with check_symptom():
-        assert response.error_code == 0
+    assert response.error_code == 0

@@ -142,5 +142,25 @@ TEST_F(Transactions, LateRegistrationOpensNoTransaction) {
   EXPECT_EQ(successor.write_record(0, "a"), kNoError);
 }
 
+// Bug 5974.
+TEST_F(Transactions, LateInitializationAbortsNoTransaction) {
+  ASSERT_EQ(producer.write_record(0, "a"), kNoError);
+  EXPECT_EQ(producer.send_once(producer.make_init(false)), kConcurrentTransactions);
+  ASSERT_EQ(successor.initialize_producer(), kNoError);
+  ASSERT_EQ(successor.write_record(0, "b"), kNoError);
+  EXPECT_EQ(producer.send_once(producer.make_init(false)), kConcurrentTransactions);
+  ASSERT_EQ(successor.commit_transaction(), kNoError);
+  EXPECT_EQ(read_committed(0), Values{"b"});
+}
+
+TEST_F(Transactions, BusyProducerDoesNotOutdateTheProofOfANewInstance) {
+  ASSERT_EQ(producer.write_record(0, "a"), kNoError);
+  ASSERT_EQ(successor.send_once(successor.make_init(false)), kConcurrentTransactions);
+  ASSERT_EQ(producer.commit_transaction(), kNoError);
+  ASSERT_EQ(producer.write_record(0, "b"), kNoError);
+  EXPECT_EQ(successor.send_once(successor.make_init(false)), kNoError);
+  EXPECT_EQ(producer.commit_transaction(), kProducerFenced);
+}
+
 }  // namespace
 }  // namespace vrlog::kafka

@@ -45,7 +45,8 @@ class ProducerConnection : public TestClient {
 
   // With is_renewal, the request names the current epoch.
   KafkaError initialize_producer(bool is_renewal = false) {
-    const InitProducerIdResponse response = call_broker(make_init(is_renewal));
+    InitProducerIdResponse response = call_broker(make_init(is_renewal));
+    if (response.error == kConcurrentTransactions) response = call_broker(make_init(is_renewal));
     if (response.error == kNoError)
       session_ = {{kTransactionalId, response.producer_id, response.producer_epoch}};
     return response.error;

@@ -238,6 +238,58 @@ TEST_F(Transactions, SealedParticipantsWithoutAPrimaryBlockNoLaterTransaction) {
   EXPECT_EQ(read_committed(2), Values{"b"});
 }
 
+// Bug 4651.
+TEST_F(Transactions, ReadersOfASealedPartitionGetTheDecisions) {
+  ProducerSession other_session;
+  ProducerConnection other{*this, other_session};
+  const auto identity = other.call_broker(InitProducerIdRequest{"other", kTimeoutMs});
+  other_session = {{"other", identity.producer_id, identity.producer_epoch}};
+  ASSERT_EQ(other.write_record(0, "aborted"), kNoError);
+  ASSERT_EQ(producer.write_record(0, "a"), kNoError);
+  ASSERT_EQ(producer.write_record(1, "b"), kNoError);
+  router.get_host(get_partition(0)).has_seal = true;
+  router.sealed_groups = {get_partition(0)};
+  ASSERT_EQ(producer.commit_transaction(), kNoError);
+  EXPECT_EQ(read_committed(0), Values{});
+  ASSERT_EQ(other.abort_transaction(), kNoError);
+  ASSERT_EQ(producer.write_record(1, "c"), kNoError);
+  ASSERT_EQ(producer.abort_transaction(), kNoError);
+  EXPECT_EQ(read_committed(0), Values{"a"});
+  EXPECT_EQ(read_committed(1), Values{"b"});
+
+  router.get_machine(get_partition(0)).stop_leading();
+  router.get_machine(get_partition(0)).start_leading();
+  router.fail_over_coordinator();
+  EXPECT_EQ(get_stable_offset(0), 2);
+  EXPECT_EQ(read_committed(0), Values{"a"});
+}
+
+// Bug 1651.
+TEST_F(Transactions, DeletionOfAGroupOrItsOffsetsTearsNoTransaction) {
+  const auto delete_group = [&] {
+    return reader.call_broker(DeleteGroupsRequest{{kBillingGroup}}).groups.at(0).error;
+  };
+  ASSERT_EQ(producer.commit_offset(3), kNoError);
+  ASSERT_EQ(producer.commit_transaction(), kNoError);
+  ASSERT_EQ(producer.commit_offset(5), kNoError);
+  EXPECT_EQ(delete_group(), kNonEmptyGroup);
+  const OffsetDeleteRequest deletion{kBillingGroup, {{kTopic, {{0}}}}};
+  EXPECT_EQ(get_first_partition(reader.call_broker(deletion)).error, kGroupSubscribedToTopic);
+  ASSERT_EQ(producer.commit_transaction(), kNoError);
+  world.run_for(5ms);
+  EXPECT_EQ(fetch_offset().offset, 5);
+
+  // A plain commit replaces the pending one, which must not return after the deletion.
+  ASSERT_EQ(producer.commit_offset(7), kNoError);
+  OffsetCommitRequest plain_commit{kBillingGroup};
+  plain_commit.topics = {{kTopic, {{.offset = 6}}}};
+  ASSERT_EQ(producer.send_once(plain_commit), kNoError);
+  EXPECT_EQ(delete_group(), kNoError);
+  ASSERT_EQ(producer.commit_transaction(), kNoError);
+  world.run_for(5ms);
+  EXPECT_EQ(fetch_offset().offset, -1);
+}
+
 // Bug 4972.
 TEST_F(Transactions, DeletedTopicWithoutAPrimaryGetsItsMarkerAfterAnUndelete) {
   ASSERT_EQ(producer.write_record(0, "a"), kNoError);

@@ -227,17 +227,17 @@ TEST_F(CompactionTest, StoresNoRetryOfARemovedBatchAfterARestart) {
   EXPECT_THAT(read_log(), ElementsAre("2:b=1", "3:a=3"));
 }
 
+// Bug 4965.
 TEST_F(CompactionTest, StoresNoRetryWithNewTimestampsOfARemovedBatch) {
   const BatchOptions options{.producer_id = 1, .producer_epoch = 0, .base_sequence = 0};
   primary.append_batch(make_keyed_batch({"a=1"}, options, 1000));
   append_texts({"a"});
   compact_log();
-  for (int attempt = 0; attempt < 2; ++attempt) {
-    const auto call =
-        primary.wait_for_reply(primary.submit_batch(make_keyed_batch({"a=1"}, options, 2000)));
-    ASSERT_EQ(call.get_outcome(), vsr::Outcome::kCompleted);
-    EXPECT_EQ(call.get_body().status, Status::kStorageError);
-  }
+  const AppendReply reply = primary.append_batch(make_keyed_batch({"a=1"}, options, 2000));
+  EXPECT_EQ(reply.status, Status::kOk);
+  EXPECT_EQ(reply.base_offset, Offset{0});
+  EXPECT_EQ(primary.append_batch(make_keyed_batch({"a=2"}, options, 1000)).status,
+            Status::kStorageError);
   EXPECT_THAT(read_log(), ElementsAre("1:a"));
 }
 

@@ -173,5 +173,15 @@ TEST(RecordBatch, CorrectsMaxTimestamp) {
   EXPECT_EQ(batch, make_batch(3));
 }
 
+TEST(RecordBatch, DerivesTheCrcOfItsRecordsFromItsHeader) {
+  for (const std::size_t size : {0, 1, 247, 300, 65'536, 17'000'000}) {
+    const std::string value(size, 'x');
+    const Record record{.timestamp = 1000, .value = value};
+    const Buffer batch = build_batch({&record, 1});
+    EXPECT_EQ(derive_records_crc(Bytes(batch).first(storage::kBatchHeaderSize)),
+              compute_crc32c(Bytes(batch).subspan(storage::kBatchHeaderSize)));
+  }
+}
+
 }  // namespace
 }  // namespace vrlog::partition
