@@ -75,7 +75,6 @@ Only one run of the case `transactions` exists, with a development build on a ma
 at the median, a ratio of 6.9 against the target of 6. It says little about a release build, and Kafka was not measured. The cycle has five replicated rounds.
 If that is too slow, AddOffsetsToTxn can go first: a participant that stays registered across transactions needs no entry.
 
-## Left out
+## The mirror
 
-The mirror keeps the offsets of a transactional source only if the topic is compacted. Its sparse batches could span markers in any topic, but a marker
-at the source's end leaves the target shorter than a group's committed offset, and resumption was not checked for that.
+At first it kept the offsets of a transactional source only if the topic was compacted. [A marker at the end of the copy](../bugs/bug-5963-failback-behind-marker.md) removed that restriction.

@@ -106,7 +106,7 @@ Result<Json> copy_records(SurvivorReader& reader, RecordPacker packer) {
       const bool needs_marker =
           batch->is_transactional() && batch->get_base_offset() >= reader.get_last_compacted_end();
       if (needs_marker && !scan) scan = TRY(TransactionScan::scan_batches(reader, batches));
-      if (needs_marker && !scan->is_visible(*batch)) {
+      if (batch->is_marker() || (needs_marker && !scan->is_visible(*batch))) {
         hidden_count +=
             batch->get_end_offset() - std::max(batch->get_base_offset(), reader.get_start());
       } else {

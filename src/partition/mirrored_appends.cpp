@@ -25,8 +25,7 @@ Status AppendHandler::find_mirror_refusal(const vsr::Request& request) const {
     // The sender's metadata can be behind a revert.
     const bool takes_gaps = has_feature(context_.host.get_format_version(), Feature::kCompaction);
     for (Bytes rest = request.body; const auto batch = storage::take_batch(rest);) {
-      if (!takes_gaps && batch->get_record_count() < batch->get_offset_count())
-        return Status::kSealed;
+      if (!takes_gaps && has_mirrored_gap(*batch)) return Status::kSealed;
     }
     return Status::kOk;
   }

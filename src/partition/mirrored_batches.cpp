@@ -3,6 +3,7 @@
 #include <array>
 
 #include "partition/record_batch.h"
+#include "partition/transaction_table.h"
 
 namespace vrlog::partition {
 
@@ -38,6 +39,17 @@ Buffer make_skip_batch(Offset base_offset, std::int32_t offset_count) {
   BufferBuilder output;
   // Setting the timestamp type also computes the CRC.
   append_mirrored_batch(output, header, base_offset, true);
+  return output.finish();
+}
+
+Buffer make_gap_batch(Offset start, Offset end) {
+  Record record = make_marker_record(Decision::kCommit, /*timestamp=*/-1);
+  record.offset = end - 1;
+  BufferBuilder output;
+  append_mirrored_batch(
+      output,
+      build_batch({&record, 1}, {.attributes = storage::kControlBit, .sparse_base_offset = start}),
+      start, false);
   return output.finish();
 }
 

@@ -24,6 +24,12 @@ inline bool is_skip_batch(Bytes records) {
          storage::BatchView(records).get_record_count() == 0;
 }
 
+// Whether batch stands for offsets of the source that hold no committed record.
+inline bool has_mirrored_gap(storage::BatchView batch) {
+  return batch.get_record_count() < batch.get_offset_count() ||
+         (batch.is_marker() && !batch.is_transactional());
+}
+
 // Returns the number of offsets that mirrored records take. Returns 0 unless they are a skip batch,
 // or whole and consecutive batches without a producer ID.
 std::uint32_t count_mirrored_offsets(Bytes records);
@@ -32,5 +38,8 @@ std::uint32_t count_mirrored_offsets(Bytes records);
 void append_mirrored_batch(BufferBuilder& output, Bytes batch, Offset base_offset,
                            bool has_append_time);
 Buffer make_skip_batch(Offset base_offset, std::int32_t offset_count);
+// Returns a commit marker of no producer that takes the offsets [start, end). Consumers pass it
+// like the markers at the end of the source, whereas several stall at a batch without a record.
+Buffer make_gap_batch(Offset start, Offset end);
 
 }  // namespace vrlog::partition

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "format/features.h"
+#include "partition/mirrored_batches.h"
 
 namespace vrlog::partition {
 namespace {
@@ -73,7 +74,7 @@ std::string LogState::find_revert_blocker(FormatVersion version) const {
   if (const Offset end = std::max(compaction.end_offset, compaction.sparse_end);
       end > start_offset && !has_feature(version, Feature::kCompaction)) {
     return fmt::format(
-        "compacted records below offset={}; delete the topic with --purge, or set "
+        "compacted records or mirrored gaps below offset={}; delete the topic with --purge, or set "
         "cleanup.policy=delete and delete the records below that offset",
         end);
   }
@@ -137,8 +138,7 @@ Result<> PartitionState::apply_command(const AppendCommand& command) {
     if (batch.is_transactional()) [[unlikely]]
       TRY(log.transactions.apply_batch(batch, log.log_time));
     log.end_offset = batch.get_end_offset();
-    if (batch.get_record_count() < batch.get_offset_count())
-      log.compaction.sparse_end = log.end_offset;
+    if (has_mirrored_gap(batch)) log.compaction.sparse_end = log.end_offset;
     span.max_timestamp = std::max(span.max_timestamp, batch.get_max_timestamp());
     rest = rest.subspan(batch.get_size());
   }

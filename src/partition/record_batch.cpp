@@ -193,6 +193,7 @@ tl::expected<void, BatchError> validate_header(BatchView batch, const BatchLimit
   }
   const unsigned allowed_bits = kCompressionMask |
                                 (limits.is_mirror_target ? kLogAppendTimeBit : 0U) |
+                                (limits.allows_sparse_batches ? storage::kControlBit : 0U) |
                                 (batch.is_idempotent() ? storage::kTransactionalBit : 0U);
   if ((batch.get_attributes() & ~allowed_bits) != 0) {
     return make_batch_error(Status::kInvalidRecord,
@@ -314,7 +315,8 @@ tl::expected<void, BatchError> validate_single_batch(Buffer& batch, const BatchL
                             "timestamp={} is outside the topic's limits [{}, {}]",
                             *invalid_timestamp, limits.min_timestamp, limits.max_timestamp);
   }
-  if (limits.compression && limits.compression != get_compression(view)) [[unlikely]]
+  if (limits.compression && limits.compression != get_compression(view) && !view.is_marker())
+      [[unlikely]]
     return recompress_batch(batch, limits, max_timestamp);
   if (max_timestamp != view.get_max_timestamp()) {
     BufferBuilder copy(batch.size());

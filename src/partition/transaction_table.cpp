@@ -1,8 +1,6 @@
 #include "partition/transaction_table.h"
 
-#include <array>
-
-#include "partition/record_batch.h"
+#include <string_view>
 
 namespace vrlog::partition {
 namespace {
@@ -13,14 +11,17 @@ auto find_first_range(std::span<const AbortedRange> ranges, Offset start) {
 
 }  // namespace
 
+Record make_marker_record(Decision decision, std::int64_t timestamp) {
+  using namespace std::string_view_literals;
+  // Each starts with the version 0. The type and the coordinator's epoch follow.
+  return {.timestamp = timestamp,
+          .key = decision == Decision::kCommit ? "\0\0\0\1"sv : "\0\0\0\0"sv,
+          .value = "\0\0\0\0\0\0"sv};
+}
+
 Buffer build_marker(std::int64_t producer_id, std::int16_t epoch, Decision decision,
                     std::int64_t timestamp) {
-  // Each starts with the version 0. The type and the coordinator's epoch follow.
-  const std::array<char, 4> key{0, 0, 0, static_cast<char>(decision)};
-  constexpr std::array<char, 6> kValue{};
-  const Record record{.timestamp = timestamp,
-                      .key = std::string_view(key.data(), key.size()),
-                      .value = std::string_view(kValue.data(), kValue.size())};
+  const Record record = make_marker_record(decision, timestamp);
   return build_batch({&record, 1},
                      {.producer_id = producer_id,
                       .producer_epoch = epoch,

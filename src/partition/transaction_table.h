@@ -6,7 +6,7 @@
 
 #include "base/result.h"
 #include "partition/command.h"
-#include "storage/segment/batch_view.h"
+#include "partition/record_batch.h"
 
 namespace vrlog::partition {
 
@@ -45,6 +45,7 @@ struct TransactionalProducer : ParticipantState {
   }
 };
 
+Record make_marker_record(Decision decision, std::int64_t timestamp);
 // Returns the control batch that ends a transaction, as Kafka writes it.
 Buffer build_marker(std::int64_t producer_id, std::int16_t epoch, Decision decision,
                     std::int64_t timestamp);

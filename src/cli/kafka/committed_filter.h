@@ -17,7 +17,7 @@ class CommittedFilter {
 
   // Call it for each batch, in order.
   bool admit_batch(storage::BatchView batch) {
-    if (!batch.is_transactional()) return true;
+    if (!batch.is_transactional()) return !batch.is_marker();
     const auto first = first_offsets_.lower_bound({batch.get_producer_id(), Offset{INT64_MIN}});
     const bool is_aborted = first != first_offsets_.end() &&
                             first->first == batch.get_producer_id() &&

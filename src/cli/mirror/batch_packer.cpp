@@ -81,4 +81,9 @@ PackedRecords pack_records(const SourceChunk& chunk, std::size_t first_index, Of
   return {output.finish(), start - first_index, base_offset};
 }
 
+PackedRecords pack_gap(Offset start, Offset end) {
+  end = std::min(end, start + kMaxPackedOffsetCount);
+  return {partition::make_gap_batch(start, end), 0, end};
+}
+
 }  // namespace vrlog::cli

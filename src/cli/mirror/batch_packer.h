@@ -19,5 +19,7 @@ struct PackedRecords {
 PackedRecords pack_records(const SourceChunk& chunk, std::size_t first_index, Offset base_offset,
                            std::size_t max_size, partition::Compression compression,
                            bool should_renumber);
+// Packs the offsets [start, end), which no record follows yet, or as many as one append can take.
+PackedRecords pack_gap(Offset start, Offset end);
 
 }  // namespace vrlog::cli

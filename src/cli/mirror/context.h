@@ -34,7 +34,9 @@ struct MirrorContext {
   std::map<std::string, CodecRequirement> codec_requirements;
   // The limits that are no lower in the source than the target enforces, as of the last listing.
   RetentionKeysByTopic keys_within_source_retention;
-  // The topics whose copy keeps the gaps of compaction. A change of policy removes no gap.
+  // The topics whose copy can have offsets without records, as of the last listing.
+  std::set<std::string> sparse_topics;
+  // The topics that compaction can have removed a copied record from, also under an earlier policy.
   std::set<std::string> compacted_topics;
 };
 

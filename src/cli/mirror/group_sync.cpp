@@ -295,8 +295,8 @@ Result<std::int64_t> GroupSynchronizer::translate_offset(const PartitionId& id,
   std::int64_t low = context_.options.should_renumber ? ranges_.at(id).start : high;
   while (low < high) {
     const std::int64_t middle = low + ((high - low) / 2);
-    if (TRY(context_.target.fetch_identity(id, middle, progress_.at(id).is_renumbered(middle)))
-            .source_offset < source_offset) {
+    if (!progress_.at(id).is_renumbered(middle) ||
+        TRY(context_.target.fetch_identity(id, middle, true)).source_offset < source_offset) {
       low = middle + 1;
     } else {
       high = middle;

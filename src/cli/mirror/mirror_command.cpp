@@ -113,6 +113,7 @@ class Mirror {
     codec_requirements_ = context_.codec_requirements;
     promotion_counts_ = context_.promotion_counts;
     compacted_topics_ = context_.compacted_topics;
+    sparse_topics_ = context_.sparse_topics;
     target_topic_ids_ = context_.target_topic_ids;
     ProgressTracker tracker(context_);
     CopyPositions positions = TRY(tracker.find_copy_positions(topics));
@@ -193,6 +194,7 @@ class Mirror {
     if (TRY(topics_.prepare_topics()) != topics || context_.promotion_counts != promotion_counts_ ||
         context_.target_topic_ids != target_topic_ids_ ||
         context_.compacted_topics != compacted_topics_ ||
+        context_.sparse_topics != sparse_topics_ ||
         context_.codec_requirements != codec_requirements_)
       return false;
     Result<SourceCommits> commits = groups_.fetch_source_commits(topics);
@@ -214,6 +216,7 @@ class Mirror {
   decltype(MirrorContext::promotion_counts) promotion_counts_;
   decltype(MirrorContext::target_topic_ids) target_topic_ids_;
   decltype(MirrorContext::compacted_topics) compacted_topics_;
+  decltype(MirrorContext::sparse_topics) sparse_topics_;
   decltype(MirrorContext::codec_requirements) codec_requirements_;
   // The error of the last topic that was abandoned.
   Result<> topic_result_;

@@ -82,7 +82,7 @@ bool RecordCopier::is_complete() const {
 }
 
 Result<> RecordCopier::check_gaps(const PartitionId& id, const SourceChunk& chunk) const {
-  if (const CopyPosition& position = positions_.at(id); position.is_compacted) {
+  if (const CopyPosition& position = positions_.at(id); position.keeps_gaps) {
     Offset end{position.target_end};
     for (const partition::Record& record : chunk.records) {
       if (record.offset - end >= kMaxPackedOffsetCount) {
@@ -100,7 +100,7 @@ Result<> RecordCopier::check_gaps(const PartitionId& id, const SourceChunk& chun
   if (expected >= chunk.end_offset) return {};
   return make_error(ErrorCode::kFailedPrecondition,
                     "{} has a gap in the source: offset={} holds no record, because of compaction "
-                    "or a transaction; {}",
+                    "or a transaction; run `vrlog upgrade finalize` on the target, or {}",
                     id.describe_partition(), expected, kRenumberAdvice);
 }
 
@@ -182,29 +182,35 @@ MirrorResult<> RecordCopier::append_next_records(SourceChunks& chunks) {
     CopyPosition& position = positions_.at(id);
     const auto first = std::ranges::lower_bound(chunk.records, Offset{position.source_offset}, {},
                                                 &partition::Record::offset);
-    if (first == chunk.records.end()) {
+    const bool has_records = first != chunk.records.end();
+    if (!has_records && (!position.keeps_gaps || chunk.end_offset <= position.target_end)) {
       position.source_offset = std::max(position.source_offset, chunk.end_offset);
       status_.record_copy(id, position.source_offset, 0);
       entry = chunks.erase(entry);
       continue;
     }
+    const Offset start{position.target_end};
     PackedRecords packed =
-        pack_records(chunk, first - chunk.records.begin(), Offset{position.target_end},
-                     max_append_size_, position.compression, options_.should_renumber);
+        has_records ? pack_records(chunk, first - chunk.records.begin(), start, max_append_size_,
+                                   position.compression, options_.should_renumber)
+                    : pack_gap(start, Offset{chunk.end_offset});
     if (kRequestOverhead + id.topic.size() + packed.batches.size() > max_request_size_) {
       return attach_topic(
           id.topic,
           make_error(ErrorCode::kFailedPrecondition,
                      "{}: the record at offset={} exceeds the target's max_request_size={}",
-                     id.describe_partition(), first->offset.value, max_request_size_));
+                     id.describe_partition(), has_records ? first->offset : start,
+                     max_request_size_));
     }
     // The rest is for the names and headers of the request.
     if (round_size > 0 && round_size + packed.batches.size() > max_request_size_ / 4 * 3) break;
-    const auto last = first + static_cast<std::ptrdiff_t>(packed.record_count - 1);
-    appends[id] = {packed.record_count, last->offset.value + 1, packed.end_offset};
+    const Offset source_end =
+        has_records ? first[static_cast<std::ptrdiff_t>(packed.record_count) - 1].offset + 1
+                    : packed.end_offset;
+    appends[id] = {packed.record_count, source_end.value, packed.end_offset};
     const CopyExtent extent{.start_offset = position.target_end,
                             .end_offset = packed.end_offset.value,
-                            .source_end = last->offset.value + 1,
+                            .source_end = source_end.value,
                             .size = static_cast<std::int64_t>(packed.batches.size())};
     TRY(attach_topic(id.topic, retention_guard_.reserve_extent(id, extent)));
     round_size += packed.batches.size();
@@ -239,10 +245,12 @@ MirrorResult<> RecordCopier::adopt_target_ends(const std::vector<PartitionId>& i
                         "the end of {} in the target fell from offset={} to {}",
                         id.describe_partition(), position.target_end, end);
     }
-    last_records[id] =
-        TRY(attach_topic(id.topic, target_.fetch_identity(id, end - 1, options_.should_renumber)));
+    const CopyEnd copy_end =
+        TRY(attach_topic(id.topic, target_.fetch_copy_end(id, {position.target_end, end},
+                                                          options_.should_renumber)));
+    if (copy_end.last_record) last_records[id] = *copy_end.last_record;
     position.target_end = end;
-    position.source_offset = std::max(position.source_offset, last_records[id].source_offset + 1);
+    position.source_offset = std::max(position.source_offset, copy_end.source_end);
   }
   const std::set<PartitionId> compared_ids = TRY(verifier_.verify_records(last_records));
   for (const auto& [id, record] : last_records) {
@@ -250,8 +258,8 @@ MirrorResult<> RecordCopier::adopt_target_ends(const std::vector<PartitionId>& i
       return make_error(ErrorCode::kUnavailable, "source: {} has no record at offset={} to compare",
                         id.describe_partition(), record.source_offset);
     }
-    status_.record_target_end(id, positions_.at(id).target_end);
   }
+  for (const PartitionId& id : ids) status_.record_target_end(id, positions_.at(id).target_end);
   return {};
 }
 

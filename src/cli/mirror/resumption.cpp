@@ -78,6 +78,7 @@ MirrorResult<CopyPositions> ProgressTracker::find_copy_positions(const TopicSize
     positions[id] = {progress.target_end, progress.source_offset, source_ends_.at(id),
                      identified_ids_.contains(id) ? progress.anchor : std::nullopt,
                      progress.source_topic_id};
+    positions[id].keeps_gaps = context_.sparse_topics.contains(id.topic);
     positions[id].is_compacted = context_.compacted_topics.contains(id.topic);
   }
   // A skip can take several batches, so its destination is stored first.
@@ -164,9 +165,10 @@ MirrorResult<ProgressMap> ProgressTracker::resume_partitions(const TopicSizes& t
   }
   // Only the comparison of its last record shows that such a partition is a copy of the source.
   std::set<PartitionId> unproven_ids;
+  ProgressMap created;
   for (const auto& [id, range] : target_ranges_) {
     if (!resumed.contains(id)) {
-      resumed.emplace(id, TRY(attach_topic(id.topic, create_progress(id))));
+      resumed[id] = created[id] = TRY(attach_topic(id.topic, create_progress(id)));
       if (resumed.at(id).anchor && context_.compacted_topics.contains(id.topic))
         unproven_ids.insert(id);
     }
@@ -181,6 +183,7 @@ MirrorResult<ProgressMap> ProgressTracker::resume_partitions(const TopicSizes& t
     progress.first_renumbered_offset.reset();
   }
   resumed = TRY(advance_progress(std::move(resumed)));
+  TRY(verify_last_gaps(created));
   for (const auto& [id, progress] : resumed) {
     if (progress.target_end < target_ranges_.at(id).end ||
         (unproven_ids.contains(id) && !identified_ids_.contains(id))) {
@@ -237,8 +240,14 @@ Result<bool> ProgressTracker::is_current(const PartitionId& id, const CopyProgre
            progress.promotion_count == context_.promotion_counts.at(id.topic);
   }
   if (start == end) return true;
-  return progress.anchor ==
-         TRY(context_.target.fetch_identity(id, end - 1, progress.is_renumbered(end - 1)));
+  const std::optional<RecordIdentity> last =
+      TRY(context_.target.fetch_copy_end(id, {start, end}, progress.is_renumbered(end - 1)))
+          .last_record;
+  // Behind a gap, retention or compaction can have removed the anchor from the target.
+  const bool is_anchor_removed = progress.anchor && progress.anchor->source_offset + 1 < end &&
+                                 last && last->source_offset < progress.anchor->source_offset &&
+                                 progress.promotion_count == context_.promotion_counts.at(id.topic);
+  return !last || is_anchor_removed || last == progress.anchor;
 }
 
 Result<CopyProgress> ProgressTracker::create_progress(const PartitionId& id) const {
@@ -250,13 +259,13 @@ Result<CopyProgress> ProgressTracker::create_progress(const PartitionId& id) con
                         .source_offset = source_start};
   // The copy will have all of the source's records, and no others.
   if (start == end && (end == 0 || end == source_start)) return progress;
-  if (start < end)
-    progress.anchor = TRY(context_.target.fetch_identity(id, end - 1, should_renumber));
+  const CopyEnd copy_end = TRY(context_.target.fetch_copy_end(id, {start, end}, should_renumber));
+  progress.anchor = copy_end.last_record;
   progress.first_source_offset = std::min(start, source_start);
   progress.target_end = end;
-  progress.source_offset = progress.anchor ? progress.anchor->source_offset + 1 : end;
+  progress.source_offset = copy_end.source_end;
   if (should_renumber) progress.first_renumbered_offset = 0;
-  if (progress.anchor && progress.source_offset > source_start) return progress;
+  if (progress.anchor && progress.anchor->source_offset >= source_start) return progress;
   if (!should_renumber && end < source_start) return make_expiry_error(id, end, source_start);
   return make_missing_proof_error(id, target_ranges_.at(id));
 }
@@ -266,12 +275,12 @@ MirrorResult<ProgressMap> ProgressTracker::advance_progress(ProgressMap progress
   for (auto [id, entry] : progress) {
     const auto [start, end] = target_ranges_.at(id);
     if (end > entry.target_end && (start < end || !entry.is_renumbered(end - 1))) {
-      entry.anchor.reset();
-      if (start < end)
-        entry.anchor = TRY(attach_topic(
-            id.topic, context_.target.fetch_identity(id, end - 1, entry.is_renumbered(end - 1))));
+      const PartitionRange added{std::max(start, entry.target_end), end};
+      const CopyEnd copy_end = TRY(attach_topic(
+          id.topic, context_.target.fetch_copy_end(id, added, entry.is_renumbered(end - 1))));
+      if (copy_end.last_record || start > entry.target_end) entry.anchor = copy_end.last_record;
       entry.target_end = end;
-      entry.source_offset = entry.anchor ? entry.anchor->source_offset + 1 : end;
+      entry.source_offset = copy_end.source_end;
       candidates[id] = entry;
     }
     TRY(attach_topic(id.topic, check_source_end(id, entry.source_offset, source_ends_.at(id))));
@@ -287,10 +296,15 @@ MirrorResult<ProgressMap> ProgressTracker::advance_progress(ProgressMap progress
 }
 
 // An unchanged promotion_count is no proof, because release 1.4.0 does not raise it. That release
-// cannot run beside a compacted topic.
+// cannot run beside a compacted topic or a mirrored gap.
 Result<bool> ProgressTracker::is_copied_end(const PartitionId& id, const CopyProgress& progress) {
   if (context_.status.get_target_end(id) == progress.target_end) return true;
-  if (context_.compacted_topics.contains(id.topic) && progress.promotion_count &&
+  const auto [start, end] = target_ranges_.at(id);
+  const bool ends_with_gap =
+      start < end && (!progress.anchor || progress.anchor->source_offset + 1 < end);
+  if ((context_.compacted_topics.contains(id.topic) ||
+       (ends_with_gap && !context_.options.should_renumber)) &&
+      progress.promotion_count &&
       progress.promotion_count == context_.promotion_counts.at(id.topic))
     return true;
   const std::int64_t offset = progress.target_end - 1;
@@ -310,6 +324,17 @@ MirrorResult<std::set<PartitionId>> ProgressTracker::verify_anchors(const Progre
   auto compared_ids = verifier_->verify_records(std::move(anchors));
   if (!compared_ids) verifier_.reset();
   return compared_ids;
+}
+
+MirrorResult<> ProgressTracker::verify_last_gaps(const ProgressMap& progress) {
+  std::map<PartitionId, PartitionRange> gaps;
+  for (const auto& [id, entry] : progress) {
+    if (entry.anchor && entry.anchor->source_offset + 1 < entry.source_offset)
+      gaps[id] = {entry.anchor->source_offset + 1, entry.source_offset};
+  }
+  MirrorResult<> verified = verifier_.value().verify_gaps(gaps);
+  if (!verified) verifier_.reset();
+  return verified;
 }
 
 MirrorResult<> ProgressTracker::identify_topics(const TopicSizes& topics, ProgressMap& progress) {

@@ -18,8 +18,10 @@ struct CopyPosition {
   // Identifies the source once it has deleted the anchors.
   std::optional<std::string> source_topic_id;
   partition::Compression compression{};
-  // The source may have offsets without records, and the target keeps them.
+  // Compaction can have removed a copied record from the source.
   bool is_compacted = false;
+  // The source may have offsets without records, and the target keeps them.
+  bool keeps_gaps = false;
 };
 
 using CopyPositions = std::map<PartitionId, CopyPosition>;
@@ -55,6 +57,9 @@ class ProgressTracker {
   // For a progress whose last record cannot be compared. Returns whether a mirror appended it.
   Result<bool> is_copied_end(const PartitionId& id, const CopyProgress& progress);
   MirrorResult<std::set<PartitionId>> verify_anchors(const ProgressMap& progress);
+  // The target may end with a marker or an aborted record of its own, where the source has a
+  // record.
+  MirrorResult<> verify_last_gaps(const ProgressMap& progress);
   // Follows advance_progress. Requires a compared record or the stored ID of each topic, and
   // updates that ID.
   MirrorResult<> identify_topics(const TopicSizes& topics, ProgressMap& progress);

@@ -1,5 +1,7 @@
 #include "cli/mirror/source_verifier.h"
 
+#include <ranges>
+
 namespace vrlog::cli {
 
 tl::unexpected<Error> make_divergence_error(const PartitionId& id, const std::string& evidence) {
@@ -28,43 +30,62 @@ Result<SourceVerifier> SourceVerifier::create_verifier(const MirrorOptions& opti
   return verifier;
 }
 
+Result<OffsetMap> SourceVerifier::list_offsets(const auto& partitions, std::int64_t position) {
+  const auto ids = std::views::keys(partitions);
+  return client_->list_offsets({ids.begin(), ids.end()}, position);
+}
+
 MirrorResult<std::set<PartitionId>> SourceVerifier::verify_records(
     std::map<PartitionId, RecordIdentity> expected) {
-  constexpr Duration kRangeCheckInterval = 1s;
-  std::set<PartitionId> compared_ids;
   TRY(check_ranges(expected));
+  std::map<PartitionId, PartitionRange> ranges;
   for (const auto& [id, record] : expected)
-    TRY(reader_->start_partition(id, record.source_offset, record.source_offset + 1));
-  MonotonicTime check_time;
-  for (auto progress_time = std::chrono::steady_clock::now(); !expected.empty();) {
-    for (const auto& [id, chunk] : TRY(reader_->read_chunks(100ms))) {
-      // The high watermark of a new Kafka leader can be below the record for a moment.
-      if (chunk.end_offset <= expected.at(id).source_offset) continue;
-      if (TRY(attach_topic(id.topic, compare_record(id, expected.at(id), chunk))))
-        compared_ids.insert(id);
-      reader_->stop_partition(id);
-      expected.erase(id);
-      progress_time = std::chrono::steady_clock::now();
-    }
-    const MonotonicTime now = std::chrono::steady_clock::now();
-    if (expected.empty()) break;
-    if (now - progress_time > timeout_ || stop_.stop_requested())
-      TRY(client_->check_error(RD_KAFKA_RESP_ERR__TIMED_OUT,
-                               expected.begin()->first.describe_partition()));
-    // A slow source still answers ListOffsets, and one that is down ends the wait here.
-    if (now - std::max(progress_time, check_time) < kRangeCheckInterval) continue;
-    TRY(list_offsets(expected, RD_KAFKA_OFFSET_END));
-    check_time = now;
-  }
+    ranges[id] = {record.source_offset, record.source_offset + 1};
+  std::set<PartitionId> compared_ids;
+  TRY(visit_first_records(ranges, [&](const PartitionId& id, const SourceChunk& chunk) -> Result<> {
+    if (TRY(compare_record(id, expected.at(id), chunk))) compared_ids.insert(id);
+    return {};
+  }));
   return compared_ids;
 }
 
-Result<OffsetMap> SourceVerifier::list_offsets(
-    const std::map<PartitionId, RecordIdentity>& expected, std::int64_t position) {
-  std::vector<PartitionId> ids;
-  ids.reserve(expected.size());
-  for (const auto& [id, record] : expected) ids.push_back(id);
-  return client_->list_offsets(ids, position);
+MirrorResult<> SourceVerifier::verify_gaps(const std::map<PartitionId, PartitionRange>& gaps) {
+  return visit_first_records(
+      gaps, [&](const PartitionId& id, const SourceChunk& chunk) -> Result<> {
+        if (chunk.records.empty() || chunk.records.front().offset.value >= gaps.at(id).end)
+          return {};
+        return make_divergence_error(
+            id, fmt::format("the source has a record at offset={}, where the target has none",
+                            chunk.records.front().offset));
+      });
+}
+
+MirrorResult<> SourceVerifier::visit_first_records(
+    std::map<PartitionId, PartitionRange> ranges,
+    absl::FunctionRef<Result<>(const PartitionId&, const SourceChunk&)> visit) {
+  constexpr Duration kRangeCheckInterval = 1s;
+  for (const auto& [id, range] : ranges) TRY(reader_->start_partition(id, range.start, range.end));
+  MonotonicTime check_time;
+  for (auto progress_time = std::chrono::steady_clock::now(); !ranges.empty();) {
+    for (const auto& [id, chunk] : TRY(reader_->read_chunks(100ms))) {
+      // The high watermark of a new Kafka leader can be below the range's end for a moment.
+      if (chunk.records.empty() && chunk.end_offset < ranges.at(id).end) continue;
+      TRY(attach_topic(id.topic, visit(id, chunk)));
+      reader_->stop_partition(id);
+      ranges.erase(id);
+      progress_time = std::chrono::steady_clock::now();
+    }
+    const MonotonicTime now = std::chrono::steady_clock::now();
+    if (ranges.empty()) break;
+    if (now - progress_time > timeout_ || stop_.stop_requested())
+      TRY(client_->check_error(RD_KAFKA_RESP_ERR__TIMED_OUT,
+                               ranges.begin()->first.describe_partition()));
+    // A slow source still answers ListOffsets, and one that is down ends the wait here.
+    if (now - std::max(progress_time, check_time) < kRangeCheckInterval) continue;
+    TRY(list_offsets(ranges, RD_KAFKA_OFFSET_END));
+    check_time = now;
+  }
+  return {};
 }
 
 MirrorResult<> SourceVerifier::check_ranges(std::map<PartitionId, RecordIdentity>& expected) {

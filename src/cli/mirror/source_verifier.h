@@ -4,6 +4,7 @@
 
 #include "cli/mirror/record_identity.h"
 #include "cli/mirror/source_reader.h"
+#include "cli/mirror/target_cluster.h"
 
 namespace vrlog::cli {
 
@@ -24,6 +25,8 @@ class SourceVerifier {
   // the verifier after an error.
   MirrorResult<std::set<PartitionId>> verify_records(
       std::map<PartitionId, RecordIdentity> expected);
+  // Fails if the source has a committed record in one of gaps, which it retains.
+  MirrorResult<> verify_gaps(const std::map<PartitionId, PartitionRange>& gaps);
   Result<std::string> fetch_topic_id(const std::string& topic) {
     return client_->fetch_topic_id(topic);
   }
@@ -32,8 +35,11 @@ class SourceVerifier {
   void set_stop_token(std::stop_token stop) { stop_ = std::move(stop); }
 
  private:
-  Result<OffsetMap> list_offsets(const std::map<PartitionId, RecordIdentity>& expected,
-                                 std::int64_t position);
+  Result<OffsetMap> list_offsets(const auto& partitions, std::int64_t position);
+  // Reads each of ranges until a chunk has a record or reaches its end, and visits that chunk.
+  MirrorResult<> visit_first_records(
+      std::map<PartitionId, PartitionRange> ranges,
+      absl::FunctionRef<Result<>(const PartitionId&, const SourceChunk&)> visit);
   // Removes the records below the source's start from expected, and fails for one beyond its end.
   MirrorResult<> check_ranges(std::map<PartitionId, RecordIdentity>& expected);
   // Returns whether chunk has a record to compare.

@@ -1,10 +1,16 @@
 #include "cli/mirror/target_cluster.h"
 
+#include "cli/kafka/committed_filter.h"
 #include "cli/kafka/offset_commits.h"
 #include "kafka/protocol/fetch.h"
 #include "kafka/protocol/offsets.h"
 
 namespace vrlog::cli {
+namespace {
+
+constexpr std::int32_t kMaxExtentSize = std::int32_t{1} << 20U;
+
+}  // namespace
 namespace {
 
 protocol::OffsetCommitRequest make_commit_request(const std::string& group,
@@ -70,37 +76,70 @@ Result<std::int64_t> TargetCluster::fetch_end_offset(const PartitionId& id) {
   return client_.find_end_offset(id.topic, id.index);
 }
 
-Result<> TargetCluster::fetch_batches(const PartitionId& id, std::int64_t offset,
-                                      std::int32_t max_size,
-                                      absl::FunctionRef<Result<>(Bytes)> on_batches) {
+Result<protocol::FetchPartitionResponse> TargetCluster::fetch_batches(const PartitionId& id,
+                                                                      std::int64_t offset,
+                                                                      std::int32_t max_size,
+                                                                      bool is_committed) {
   protocol::FetchRequest request{
       .max_wait_ms = 1000,
       .max_bytes = max_size,
+      .isolation_level = static_cast<std::int8_t>(is_committed),
       .topics = {{.name = id.topic, .partitions = {{.index = id.index, .fetch_offset = offset}}}}};
   request.topics.at(0).partitions.at(0).max_bytes = max_size;
-  return client_.run_with_retries([&]() -> Result<> {
+  protocol::FetchPartitionResponse result;
+  TRY(client_.run_with_retries([&]() -> Result<> {
     const auto response =
         TRY(client_.call_broker(TRY(client_.find_leader(id.topic, id.index)), request));
     TRY(check_kafka_error(response.error, "fetch"));
-    const auto& result = response.topics.at(0).partitions.at(0);
+    result = response.topics.at(0).partitions.at(0);
     if (result.error == protocol::kOffsetOutOfRange) return {};
-    TRY(check_kafka_error(result.error, id.describe_partition()));
-    return on_batches(result.records);
-  });
+    return check_kafka_error(result.error, id.describe_partition());
+  }));
+  return result;
+}
+
+Result<CopyEnd> TargetCluster::fetch_copy_end(const PartitionId& id, PartitionRange range,
+                                              bool is_renumbered) {
+  CopyEnd result{.source_end = range.end};
+  // The log can be read only forwards, so it reads ever longer ranges from the end backwards.
+  for (std::int64_t end = range.end, length = 1; end > range.start && !result.last_record;
+       end -= length, length *= 2) {
+    const auto visit_record = [&](const partition::Record& record) {
+      if (record.offset.value >= end) return;
+      const bool is_last = record.offset.value + 1 == range.end;
+      result.last_record =
+          is_last && is_renumbered ? identify_renumbered_record(record) : identify_record(record);
+      if (is_last) result.source_end = result.last_record->source_offset + 1;
+    };
+    for (std::int64_t offset = std::max(end - length, range.start); offset < end;) {
+      const auto response =
+          TRY(fetch_batches(id, offset, length == 1 ? 1 : kMaxExtentSize, /*is_committed=*/true));
+      if (response.records.empty()) {
+        return make_error(ErrorCode::kUnavailable,
+                          "{} of the target has no batch at offset={}, or an open transaction",
+                          id.describe_partition(), offset);
+      }
+      CommittedFilter filter(response.aborted_transactions);
+      Bytes rest = response.records;
+      for (std::optional<storage::BatchView> batch;
+           offset < end && (batch = storage::take_batch(rest));) {
+        offset = batch->get_end_offset().value;
+        if (filter.admit_batch(*batch))
+          TRY(partition::for_each_record(batch->get_bytes(), visit_record));
+      }
+    }
+  }
+  return result;
 }
 
 Result<CopyExtent> TargetCluster::fetch_extent(const PartitionId& id, std::int64_t offset,
                                                bool is_renumbered) {
-  constexpr std::int32_t kMaxExtentSize = std::int32_t{1} << 20U;
   CopyExtent extent{.start_offset = offset, .end_offset = offset};
-  TRY(fetch_batches(id, offset, kMaxExtentSize, [&](Bytes batches) -> Result<> {
-    while (const auto batch = storage::parse_batch(batches)) {
-      extent.end_offset = batch->get_end_offset().value;
-      extent.size += static_cast<std::int64_t>(batch->get_size());
-      batches = batches.subspan(batch->get_size());
-    }
-    return {};
-  }));
+  const Buffer batches = TRY(fetch_batches(id, offset, kMaxExtentSize)).records;
+  for (Bytes rest = batches; const auto batch = storage::take_batch(rest);) {
+    extent.end_offset = batch->get_end_offset().value;
+    extent.size += static_cast<std::int64_t>(batch->get_size());
+  }
   if (extent.size > 0) {
     extent.source_end = extent.end_offset;
     if (is_renumbered)
@@ -117,11 +156,10 @@ Result<CopyExtent> TargetCluster::fetch_extent(const PartitionId& id, std::int64
 Result<RecordIdentity> TargetCluster::fetch_identity(const PartitionId& id, std::int64_t offset,
                                                      bool is_renumbered) {
   std::optional<RecordIdentity> identity;
-  TRY(fetch_batches(id, offset, 1, [&](Bytes batches) {
-    return partition::for_each_record(batches, [&](const partition::Record& record) {
-      if (record.offset.value != offset) return;
-      identity = is_renumbered ? identify_renumbered_record(record) : identify_record(record);
-    });
+  const Buffer batches = TRY(fetch_batches(id, offset, 1)).records;
+  TRY(partition::for_each_record(batches, [&](const partition::Record& record) {
+    if (record.offset.value != offset) return;
+    identity = is_renumbered ? identify_renumbered_record(record) : identify_record(record);
   }));
   if (identity) return *identity;
   return make_error(ErrorCode::kUnavailable, "{} of the target has no record at offset={}",

@@ -4,6 +4,7 @@
 #include "cli/mirror/mirror_error.h"
 #include "cli/mirror/partition_id.h"
 #include "cli/mirror/record_identity.h"
+#include "kafka/protocol/fetch.h"
 #include "kafka/protocol/group_offsets.h"
 #include "kafka/protocol/produce.h"
 
@@ -22,6 +23,13 @@ struct CopyExtent {
   // The source's offsets of their records are below it.
   std::int64_t source_end = 0;
   std::int64_t size = 0;
+};
+
+// The end of a partition of the target, as a position in the source.
+struct CopyEnd {
+  // The last committed record, unless none is retained.
+  std::optional<RecordIdentity> last_record;
+  std::int64_t source_end = 0;
 };
 
 // Returns kUnavailable if the partition is not a mirror target, which it may not have learned yet.
@@ -48,6 +56,9 @@ class TargetCluster {
   // Returns kUnavailable if the partition does not hold offset.
   Result<RecordIdentity> fetch_identity(const PartitionId& id, std::int64_t offset,
                                         bool is_renumbered);
+  // Passes over the markers and aborted records that range ends with. is_renumbered is for its last
+  // offset.
+  Result<CopyEnd> fetch_copy_end(const PartitionId& id, PartitionRange range, bool is_renumbered);
   // Returns some batches from offset on or, if offset is deleted, the deleted range with size 0.
   Result<CopyExtent> fetch_extent(const PartitionId& id, std::int64_t offset, bool is_renumbered);
   // Sends mirrored records (partition/mirrored_batches.h). No result has a retriable error.
@@ -68,9 +79,10 @@ class TargetCluster {
   Result<> store_mirror_commits(const std::string& group, const GroupCommits& commits);
 
  private:
-  // Calls on_batches with the response, unless offset is out of range.
-  Result<> fetch_batches(const PartitionId& id, std::int64_t offset, std::int32_t max_size,
-                         absl::FunctionRef<Result<>(Bytes)> on_batches);
+  // Returns no records if offset is out of range.
+  Result<protocol::FetchPartitionResponse> fetch_batches(const PartitionId& id, std::int64_t offset,
+                                                         std::int32_t max_size,
+                                                         bool is_committed = false);
   Result<bool> send_commits(protocol::OffsetCommitRequest request);
 
   KafkaClient client_;

@@ -76,6 +76,11 @@ MirrorResult<TopicSizes> TopicSynchronizer::prepare_topics() {
     settings.merge(target.at("config").get<Properties>());
     if (!context_.options.should_renumber && control::has_cleanup_policy(settings, "compact"))
       context_.compacted_topics.insert(name);
+    context_.sparse_topics.erase(name);
+    if (!context_.options.should_renumber &&
+        has_feature(FormatVersion{target.value<std::uint16_t>("format_version", 1)},
+                    Feature::kCompaction))
+      context_.sparse_topics.insert(name);
     context_.codec_requirements[name] = get_codec_requirement(context_.options, settings);
     std::optional<std::uint64_t>& promotion_count = context_.promotion_counts[name];
     promotion_count.reset();

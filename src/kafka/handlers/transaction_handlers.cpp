@@ -123,29 +123,28 @@ void handle_request(const CallPointer& call, const AddPartitionsToTxnRequest& re
       query.participants.insert(access.get_group(index));
     }
   }
-  auto send_result = [call, response = std::move(response)](KafkaError error,
-                                                            const auto&...) mutable {
+  if (has_error) query.participants.clear();
+  auto send_result = [call, has_error, response = std::move(response)](KafkaError error,
+                                                                       const auto&...) mutable {
     for (auto& topic : response.topics) {
       for (PartitionError& partition : topic.partitions) {
-        if (partition.error == kNoError || error == kTransactionalIdAuthorizationFailed)
-          partition.error = error;
+        if (error != kNoError) partition.error = error;
+        if (has_error && partition.error == kNoError) partition.error = kOperationNotAttempted;
       }
     }
     call->send_response<AddPartitionsToTxnRequest>(response);
   };
-  if (!has_error) return query_transaction(call, std::move(query), std::move(send_result));
-  const auto partition = locate_transaction(*call, Right::kWrite, request.transactional_id);
-  send_result(partition ? kOperationNotAttempted : partition.error());
+  query_transaction(call, std::move(query), std::move(send_result));
 }
 
 void handle_request(const CallPointer& call, const AddOffsetsToTxnRequest& request) {
-  const auto send_result = [call](KafkaError error, const auto&...) {
-    call->send_response<AddOffsetsToTxnRequest>({.error = error});
-  };
+  AddParticipantsQuery query{make_producer_query(*call, request)};
   const auto partition = locate_group(*call, Right::kRead, request.group_id);
-  if (!partition) return send_result(partition.error());
-  query_transaction(call, AddParticipantsQuery{make_producer_query(*call, request), {*partition}},
-                    send_result);
+  if (partition) query.participants = {*partition};
+  query_transaction(call, std::move(query), [call, partition](KafkaError error, const auto&...) {
+    call->send_response<AddOffsetsToTxnRequest>(
+        {.error = error != kNoError || partition ? error : partition.error()});
+  });
 }
 
 void handle_request(const CallPointer& call, const EndTxnRequest& request) {

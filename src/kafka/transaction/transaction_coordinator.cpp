@@ -158,12 +158,11 @@ void TransactionCoordinator::handle_query(const AddParticipantsQuery& query, Req
   const std::string& transactional_id = query.transactional_id;
   if (const TransactionResponse refusal = check_producer(query); refusal.error != kNoError)
     return owner_.replies.add_response(requester, refusal);
-  if (query.participants.empty())
-    return owner_.replies.add_response(requester, TransactionResponse{});
+  if (query.participants.empty()) return refuse_participants(query, requester, kNoError);
   // This bounds the number of decisions that are stored but not awaited.
   for (const GroupId participant : query.participants) {
     if (const KafkaError error = check_participant(participant); error != kNoError)
-      return owner_.replies.add_response(requester, TransactionResponse{error});
+      return refuse_participants(query, requester, error);
   }
   ActiveId& active = activate_id(transactional_id);
   TransactionRecord& record = active.record;
@@ -176,7 +175,7 @@ void TransactionCoordinator::handle_query(const AddParticipantsQuery& query, Req
   std::set<GroupId> participants = record.participants;
   participants.insert(query.participants.begin(), query.participants.end());
   if (participants.size() > kMaxParticipantCount)
-    return owner_.replies.add_response(requester, TransactionResponse{kPolicyViolation});
+    return refuse_participants(query, requester, kPolicyViolation);
 
   if (!std::exchange(record.position.is_open, true)) {
     active.start_time = owner_.clock.get_monotonic_time();
@@ -199,6 +198,18 @@ void TransactionCoordinator::handle_query(const AddParticipantsQuery& query, Req
         if (is_applied && !is_parallel) open_participants(query, position, id);
         finish_registration_part(id, is_applied);
       }));
+}
+
+// The client has begun another transaction, so its abort no longer contradicts the last commit.
+void TransactionCoordinator::refuse_participants(const AddParticipantsQuery& query,
+                                                 Requester& requester, KafkaError error) {
+  if (find_record(query.transactional_id)->has_committed(query.producer)) {
+    TransactionRecord& record = activate_id(query.transactional_id).record;
+    std::erase(record.committed_producers, query.producer);
+    record.fence.bind_sender(query.sender);
+    store_record(query.transactional_id);
+  }
+  owner_.replies.add_response(requester, TransactionResponse{error});
 }
 
 void TransactionCoordinator::open_participants(const AddParticipantsQuery& query,

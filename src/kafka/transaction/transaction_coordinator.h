@@ -95,6 +95,8 @@ class TransactionCoordinator {
   // Sends response once the changes so far are applied, and the decisions in them delivered.
   void respond_after_decisions(const std::string& transactional_id, Requester& requester,
                                std::optional<TransactionResponse> response);
+  void refuse_participants(const AddParticipantsQuery& query, Requester& requester,
+                           protocol::KafkaError error);
   void open_participants(const AddParticipantsQuery& query, partition::TransactionPosition position,
                          std::uint64_t registration_id);
   void finish_registration_part(std::uint64_t registration_id, bool has_succeeded);

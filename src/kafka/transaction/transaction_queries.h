@@ -52,6 +52,7 @@ struct InitQuery : ProducerQuery {
 };
 
 struct AddParticipantsQuery : ProducerQuery {
+  // Empty if the client's node has refused them.
   std::set<GroupId> participants;
 
   static void visit_fields(auto& self, auto& field) {

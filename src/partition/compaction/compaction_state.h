@@ -100,7 +100,7 @@ struct CompactionState {
   std::vector<CompactedRange> ranges;
   // By increasing offset, from the first tombstone on.
   std::vector<CompactionTime> times;
-  // The end of the last appended batch that has fewer records than offsets.
+  // The end of the last appended batch for which has_mirrored_gap holds.
   Offset sparse_end;
 
   // Returns the ranges that end above offset.

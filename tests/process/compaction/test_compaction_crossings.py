@@ -1,16 +1,14 @@
-"""Compaction together with retries, the mirror and full disks."""
+"""Compaction together with retries and full disks."""
 
 import pytest
 from confluent_kafka import Producer
-from kafka import TopicPartition
 
 from harness.commands import wait_until
 from harness.faults.loop_disk import DISK_SIZE
 from harness.faults.node_client import NodeClient
 from harness.faults.produce_connection import KAFKA_STORAGE_ERROR, encode_records
 from harness.filler import make_filler_bytes
-from harness.mirroring import TOPIC, open_consumer, read_records, run_mirror
-from harness.symptoms import check_symptom
+from harness.mirroring import TOPIC, read_records
 
 COMPACTED = {"cleanup.policy": "compact", "max.compaction.lag.ms": 1}
 
@@ -25,11 +23,6 @@ def append_batches(cluster, *records):
 
 def list_offsets(cluster):
     return [record[1] for record in read_records(cluster)]
-
-
-def get_end_offset(cluster):
-    with open_consumer(cluster) as consumer:
-        return consumer.end_offsets([TopicPartition(TOPIC, 0)]).popitem()[1]
 
 
 def wait_for_offsets(cluster, expected_offsets):
@@ -67,23 +60,3 @@ def test_compaction_frees_a_disk_that_its_topic_has_filled(start_fault_cluster, 
     wait_until(lambda: "event=compaction_postponed" in cluster.read_log(1)
                or len(list_offsets(cluster)) == 2, "a pass")
     assert len(list_offsets(cluster)) == 2
-
-
-@pytest.mark.bug(5963)
-@pytest.mark.known_bug(5963)
-def test_planned_failover_of_a_log_that_ends_with_a_marker_can_fail_back(start_cluster, target):
-    source = start_cluster(1, enable_transactions="true")
-    source.create_topic(TOPIC, 1, 1, {"cleanup.policy": "compact"})
-    producer = Producer({"bootstrap.servers": source.bootstrap, "transactional.id": "writer"})
-    producer.init_transactions(60)
-    producer.begin_transaction()
-    producer.produce(TOPIC, "first", "a")
-    producer.commit_transaction(60)
-    wait_until(lambda: get_end_offset(source) == 2, "the marker")
-    source.run_admin("topic", "demote", TOPIC)
-    run_mirror(source, target)
-    target.run_admin("topic", "promote", TOPIC)
-    append_batches(target, ("b", "second"), ("c", "third"))
-    with check_symptom():
-        run_mirror(target, source)
-        assert source.consume_lines(TOPIC)[-2:] == ["second", "third"]

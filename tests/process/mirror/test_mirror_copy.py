@@ -107,7 +107,8 @@ def test_renumbers_compacted_topic(kafka, target):
     assert read_values(target) == [(4, b"e")]
 
 
-def test_refuses_or_renumbers_transactions(kafka, target):
+def test_refuses_or_renumbers_transactions_below_format_8(kafka, target):
+    target.run_admin("upgrade", "revert", "--format-version=7")
     kafka.topics[TOPIC] = [log := MockLog()]
     log.append_values([b"plain"])
     run_mirror(kafka, target)

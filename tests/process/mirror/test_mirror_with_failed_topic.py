@@ -76,7 +76,9 @@ def test_failed_topic_with_an_overlapping_name(kafka, target, failed_topic, fail
     kafka.topics[TOPIC] = [log := MockLog()]
     kafka.topics[failed_topic] = [failed_log := MockLog()]
     failed_log.append_values([b"a", b"b"], offset_step=2 if failure == "has a gap" else 1)
-    if failure == "is in use":
+    if failure == "has a gap":
+        target.run_admin("upgrade", "revert", "--format-version=7")
+    elif failure == "is in use":
         target.create_topic(failed_topic, 1, 1)
         target.produce_lines(failed_topic, ["own"])
     elif failure == "partition_count":

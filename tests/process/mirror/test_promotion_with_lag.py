@@ -30,6 +30,7 @@ def log(kafka):
 
 
 def test_incomplete_copy_needs_force(kafka, log, target):
+    target.run_admin("upgrade", "revert", "--format-version=7")
     run_mirror(kafka, target)
     log.append_values([b"b", b"c"], offset_step=2)
     assert "has a gap" in get_refusal(kafka, target)

@@ -238,6 +238,21 @@ TEST_F(Transactions, SealedParticipantsWithoutAPrimaryBlockNoLaterTransaction) {
   EXPECT_EQ(read_committed(2), Values{"b"});
 }
 
+// Bug 5912.
+TEST_F(Transactions, AbortSucceedsAfterTheOnlyParticipantWasRefused) {
+  router.sealed_groups = {get_partition(1)};
+  for (const auto& [index, expected_error] :
+       {std::pair(1, kPolicyViolation), std::pair(999, kUnknownTopicOrPartition)}) {
+    ASSERT_EQ(producer.write_record(0, "a"), kNoError);
+    ASSERT_EQ(producer.commit_transaction(), kNoError);
+    EXPECT_EQ(producer.abort_transaction(), kInvalidTransactionState);
+    EXPECT_EQ(producer.send_once(producer.make_add(index)), expected_error);
+    router.fail_over_coordinator();
+    EXPECT_EQ(producer.abort_transaction(), kNoError);
+  }
+  EXPECT_EQ(read_committed(0), (Values{"a", "a"}));
+}
+
 // Bug 4651.
 TEST_F(Transactions, ReadersOfASealedPartitionGetTheDecisions) {
   ProducerSession other_session;
