@@ -102,6 +102,7 @@ CASES = {
     "catch-up": Case(storage_cases.measure_catch_up),
     "metadata": Case(lookup_cases.measure_metadata),
     "transactions": Case(transaction_cases.measure_transactions),
+    "transactions-roll": Case(transaction_cases.measure_roll),
     "mirror": Case(mirror_cases.measure_mirror_throughput),
     "mirror-lag": Case(mirror_cases.measure_mirror_lag),
     "commands": Case(command_cases.measure_commands),

@@ -6,12 +6,16 @@ import sys
 import time
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass, field
 from functools import partial
+from pathlib import Path
 
-from confluent_kafka import Consumer, Producer, TopicPartition
+from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 
 from suite.cluster import TOPIC
+from suite.disruption_cases import MAX_STALL_MS, copy_binary, upgrade_nodes
 from suite.experiment import PARTITION_COUNT, Experiment
+from suite.processes import BenchmarkError, poll_until
 
 VALUE = b"x" * 100
 CYCLE_RATIO = "cycle p50 / append p50"
@@ -99,6 +103,89 @@ def measure_transactions(experiment: Experiment) -> None:
         values = measure_cluster(cluster.get_addresses(), TOPIC, experiment.duration_s)
     for name, value in values.items():
         experiment.record_value(name, value, ("<=", 6) if name == CYCLE_RATIO else None)
+
+
+@dataclass
+class CycleReport:
+    # The monotonic start time in seconds and the milliseconds of each committed cycle.
+    cycles: list[tuple[float, float]] = field(default_factory=list)
+    abort_count: int = 0
+    fatal_error_count: int = 0
+    assignment_count: int = 0
+
+
+def run_cycles(bootstrap: str, directory: Path, index: int) -> CycleReport:
+    """Member index of its own group appends to the partition that it consumes, so that each cycle
+    feeds the next. It creates the file index after one cycle, and ends once `stop` exists."""
+    def count_assignment(*_: object) -> None:
+        report.assignment_count += 1
+
+    report = CycleReport()
+    topic = f"cycles-{index}"
+    producer = create_producer(bootstrap, topic)
+    consumer = Consumer({"bootstrap.servers": bootstrap, "group.id": topic,
+                         "enable.auto.commit": False, "auto.offset.reset": "earliest"})
+    consumer.subscribe([topic], on_assign=count_assignment)
+    message = None
+    while not (directory / "stop").exists():
+        start_time = time.monotonic()
+        try:
+            producer.begin_transaction()
+            producer.produce(topic, VALUE)
+            if message is not None:
+                producer.send_offsets_to_transaction(
+                    [TopicPartition(topic, 0, message.offset() + 1)],
+                    consumer.consumer_group_metadata(), 60)
+            producer.commit_transaction(60)
+        except KafkaException as error:
+            if not error.args[0].txn_requires_abort():
+                report.fatal_error_count += 1
+                break
+            report.abort_count += 1
+            producer.abort_transaction(60)
+            continue
+        report.cycles.append((start_time, 1000 * (time.monotonic() - start_time)))
+        if (message := consumer.poll(60)) is None or message.error():
+            raise BenchmarkError(f"the consumer of {topic} did not get the committed record")
+        (directory / str(index)).touch()
+    return report
+
+
+def measure_roll(experiment: Experiment) -> None:
+    """Commit stalls, aborts, fencing and rebalances of transactional consumers in a roll."""
+    binary = copy_binary(experiment)
+    indexes = range(6)
+    with experiment.start_vrlog_cluster(0) as cluster, ProcessPoolExecutor(len(indexes)) as pool:
+        for index in indexes:
+            cluster.create_topic(f"cycles-{index}", 1)
+        futures = [pool.submit(run_cycles, cluster.get_addresses(), cluster.directory, index)
+                   for index in indexes]
+        try:
+            poll_until(lambda: all((cluster.directory / str(index)).exists() for index in indexes),
+                       "the first cycle of each client")
+            # The first commit of offsets opens a connection.
+            time.sleep(1)
+            steady_time = time.monotonic()
+            time.sleep(experiment.duration_s / 2)
+            roll_time = time.monotonic()
+            for node_id in cluster.node_ids:
+                upgrade_nodes(binary, cluster, node_id)
+            time.sleep(1)
+        finally:
+            (cluster.directory / "stop").touch()
+        reports = [future.result() for future in futures]
+    cycles = [cycle for report in reports for cycle in report.cycles]
+    steady_ms = [duration for start, duration in cycles if steady_time <= start < roll_time]
+    rolled_ms = [duration for start, duration in cycles if start >= roll_time]
+    for name, count in {
+            "aborts": sum(report.abort_count for report in reports),
+            "fenced or failed producers": sum(report.fatal_error_count for report in reports),
+            "rebalances": sum(report.assignment_count - 1 for report in reports)}.items():
+        experiment.record_value(name, count, ("<=", 0))
+    experiment.record_value("steady transaction p50, ms", statistics.median(steady_ms))
+    experiment.record_value("longest steady transaction, ms", max(steady_ms))
+    experiment.record_value("transaction p99.9, ms", statistics.quantiles(rolled_ms, n=1000)[-1])
+    experiment.record_value("longest transaction, ms", max(rolled_ms), ("<=", MAX_STALL_MS))
 
 
 if __name__ == "__main__":

@@ -13,7 +13,8 @@ struct CompactionPolicy {
   // An older record starts a compaction, whatever min_dirty_ratio says.
   std::int64_t max_lag_ms = INT64_MAX;
   // The share of a partition's bytes that must be uncompacted for a compaction to start.
-  double min_dirty_ratio = 0.5;
+  // With Kafka's 0.5, a pass would only start at twice the live bytes.
+  double min_dirty_ratio = 0.4;
 
   bool operator==(const CompactionPolicy&) const = default;
 };

@@ -32,7 +32,7 @@ constexpr auto kRules = std::to_array<SettingRule>({
     {.name = "message.timestamp.type",
      .default_value = "CreateTime",
      .alternatives = "LogAppendTime"},
-    {.name = "min.cleanable.dirty.ratio", .default_value = "0.5", .is_ratio = true},
+    {.name = "min.cleanable.dirty.ratio", .default_value = "0.4", .is_ratio = true},
     {"min.compaction.lag.ms", "0", kTimeUnits},
     // Accepted because many tools set it. Every append waits for a majority whatever its value.
     {"min.insync.replicas", "1", kPlainUnits, 1, 3},

@@ -7,6 +7,10 @@ namespace {
 
 constexpr std::size_t kReadSize = std::size_t{1} << 20U;
 constexpr std::size_t kMaxQueuedJobCount = 2;
+// A file exists beside those that it replaces until the next checkpoint, so it is a small share of
+// the partition. Each costs several syncs on every replica.
+constexpr std::uint64_t kMinRangeFileCount = 16;
+constexpr std::uint64_t kMinRangeFileSize = std::uint64_t{2} << 20U;
 
 }  // namespace
 
@@ -77,7 +81,9 @@ PassPlan CompactionPass::make_plan(Offset rewrite_end) const {
       .is_invisible =
           [aborted_ranges = log_.transactions.list_aborted_ranges(log_.start_offset, scan_end_)](
               BatchView batch) { return batch.is_marker() || is_aborted(batch, aborted_ranges); },
-      .range_file_size = context_.cache.get_options().range_file_size};
+      .range_file_size = std::min<std::size_t>(
+          context_.cache.get_options().range_file_size,
+          std::max(log_.get_retained_size() / kMinRangeFileCount, kMinRangeFileSize))};
   for (const RetentionSpan& span : log_.spans) plan.span_ends.push_back(span.end_offset);
   return plan;
 }

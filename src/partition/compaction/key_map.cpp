@@ -22,7 +22,7 @@ void KeyMap::add_entry(const Entry& entry) {
   if (2 * entry_count_ >= slots_.size()) grow_slots();
   const auto tag = static_cast<std::uint32_t>(entry.hash);
   const std::size_t mask = slots_.size() - 1;
-  std::size_t index = tag & mask;
+  std::size_t index = get_index(entry.hash);
   for (; slots_[index].position != 0; index = (index + 1) & mask) {
     if (slots_[index].tag != tag) continue;
     std::uint8_t* stored = entries_.data() + slots_[index].position - 1;

@@ -20,6 +20,11 @@ class KeyMap {
   explicit KeyMap(std::size_t memory_size);
 
   void add_entry(const Entry& entry);
+  // These start the two cache misses of an add_entry, the second once the first is over.
+  void prefetch_slot(std::uint64_t hash) const { __builtin_prefetch(&slots_[get_index(hash)]); }
+  void prefetch_entry(std::uint64_t hash) const {
+    __builtin_prefetch(entries_.data() + slots_[get_index(hash)].position);
+  }
   bool is_empty() const { return entry_count_ == 0; }
   // The map still takes entries, but then exceeds its memory.
   bool is_full() const {
@@ -43,6 +48,7 @@ class KeyMap {
     std::uint32_t key_size = 0;
   };
 
+  std::size_t get_index(std::uint64_t hash) const { return hash & (slots_.size() - 1); }
   void grow_slots();
 
   std::size_t max_entries_size_;

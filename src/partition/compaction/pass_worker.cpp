@@ -40,20 +40,26 @@ void PassWorker::extend_units(BatchView batch) {
 }
 
 Result<> PassWorker::scan_batches(io::Disk& disk, Bytes batches) {
-  Result<> added;
+  constexpr std::size_t kMaxPendingCount = 512;
+  Result<> flushed;
   const auto add_record = [&](const Record& record, Bytes /*body*/) {
     // Only the records from before a change of policy can lack a key, and Kafka drops them too.
-    if (!record.key || !added) return;
+    if (!record.key || !flushed) return;
     const bool is_kept =
         record.offset < plan_.rewrite_end && (record.value || record.offset >= plan_.tombstone_end);
-    added = finder_->add_record(disk, to_bytes(*record.key), record.offset, is_kept);
+    finder_->add_record(to_bytes(*record.key), record.offset, is_kept);
+    if (finder_->get_pending_count() == kMaxPendingCount) flushed = finder_->flush_records(disk);
   };
   while (const std::optional<BatchView> batch = storage::take_batch(batches)) {
     extend_units(*batch);
-    if (!plan_.is_invisible(*batch)) TRY(for_each_encoded_record(*batch, add_record));
-    if (!added) break;
+    if (plan_.is_invisible(*batch)) continue;
+    // After an error, the pending keys may point into freed memory.
+    const Result<Buffer> decompressed = for_each_encoded_record(*batch, add_record);
+    if (!decompressed) finder_->discard_pending_records();
+    TRY(flushed);
+    if (!TRY(decompressed).empty()) TRY(finder_->flush_records(disk));
   }
-  return added;
+  return finder_->flush_records(disk);
 }
 
 Result<bool> PassWorker::take_survivors(io::Disk& disk) {
@@ -80,7 +86,7 @@ Result<> PassWorker::start_unit(std::size_t index) {
   }));
   CHECK(offsets.size() == unit.survivor_count, "size={} survivor_count={}", offsets.size(),
         unit.survivor_count);
-  if (!builder_) builder_.emplace(plan_.group, unit.start, plan_.span_ends);
+  if (!builder_) builder_.emplace(plan_.group, unit.start, plan_.span_ends, plan_.range_file_size);
   builder_->set_survivors(std::move(offsets));
   unit_end_ = unit.end;
   return {};

@@ -19,8 +19,9 @@ struct BuiltRange {
 class RangeBuilder {
  public:
   // span_ends are the end offsets of the retention spans.
-  RangeBuilder(GroupId group, Offset start, std::vector<Offset> span_ends)
-      : encoder_(group), start_(start), span_ends_(std::move(span_ends)) {}
+  RangeBuilder(GroupId group, Offset start, std::vector<Offset> span_ends,
+               std::size_t expected_size = 0)
+      : encoder_(group, expected_size), start_(start), span_ends_(std::move(span_ends)) {}
 
   // Names the records that the next batches keep, in any order.
   void set_survivors(std::vector<Offset> offsets);

@@ -13,11 +13,25 @@ constexpr unsigned kBucketBitCount = 8;
 
 }  // namespace
 
-Result<> SurvivorFinder::add_record(io::Disk& disk, Bytes key, Offset offset, bool is_kept) {
+void SurvivorFinder::add_record(Bytes key, Offset offset, bool is_kept) {
   const std::uint64_t hash = hash_key_(key);
-  if (slice_count_ > 1 && (hash >> 32U) % slice_count_ != slice_index_) return {};
-  map_.add_entry({key, hash, (2 * static_cast<std::uint64_t>(offset.value)) + (is_kept ? 1 : 0)});
-  return map_.is_full() ? spill_entries(disk) : Result<>();
+  if (slice_count_ > 1 && (hash >> 32U) % slice_count_ != slice_index_) return;
+  map_.prefetch_slot(hash);
+  pending_entries_.push_back(
+      {key, hash, (2 * static_cast<std::uint64_t>(offset.value)) + (is_kept ? 1 : 0)});
+}
+
+Result<> SurvivorFinder::flush_records(io::Disk& disk) {
+  constexpr std::size_t kPrefetchDistance = 12;
+  Result<> spilled;
+  for (std::size_t index = 0; spilled && index < pending_entries_.size(); ++index) {
+    if (index + kPrefetchDistance < pending_entries_.size())
+      map_.prefetch_entry(pending_entries_[index + kPrefetchDistance].hash);
+    map_.add_entry(pending_entries_[index]);
+    if (map_.is_full()) spilled = spill_entries(disk);
+  }
+  discard_pending_records();
+  return spilled;
 }
 
 Result<> SurvivorFinder::spill_entries(io::Disk& disk) {

@@ -27,8 +27,13 @@ class SurvivorFinder {
     slice_index_ = slice_index;
     slice_count_ = slice_count;
   }
-  // A record that is not is_kept replaces the earlier ones, but does not survive.
-  Result<> add_record(io::Disk& disk, Bytes key, Offset offset, bool is_kept);
+  // A record that is not is_kept replaces the earlier ones, but does not survive. key must stay
+  // valid until the next flush_records.
+  void add_record(Bytes key, Offset offset, bool is_kept);
+  std::size_t get_pending_count() const { return pending_entries_.size(); }
+  // Enters the added records in the map together, so that their cache misses overlap.
+  Result<> flush_records(io::Disk& disk);
+  void discard_pending_records() { pending_entries_.clear(); }
   // Visits some of the survivors. Returns true after the last, and the finder is then empty.
   Result<bool> take_survivors(io::Disk& disk, Visitor visitor);
 
@@ -46,6 +51,7 @@ class SurvivorFinder {
   SpillStore spill_store_;
   KeyMap map_;
   HashFunction hash_key_;
+  std::vector<KeyMap::Entry> pending_entries_;
   std::uint32_t slice_index_ = 0;
   std::uint32_t slice_count_ = 1;
   // Empty until the first spill, and then the ranges that are not merged yet.

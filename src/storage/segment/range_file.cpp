@@ -117,6 +117,7 @@ void RangeFileEncoder::add_batch(Bytes batch) {
   if (pending_batches_.size() + batch.size() > kBlockInputSize ||
       view.get_base_offset() - end_ > INT32_MAX)
     compress_pending_batches();
+  pending_batches_.reserve(kBlockInputSize + kBatchHeaderSize);
   if (!pending_batches_.empty() && view.get_base_offset() > end_) add_filler(view);
   pending_batches_.append(batch);
   end_ = view.get_end_offset();

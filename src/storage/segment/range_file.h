@@ -36,7 +36,9 @@ Result<std::vector<ListedRangeFile>> list_range_files(io::Disk& disk, const std:
 // Builds the bytes of a range file.
 class RangeFileEncoder {
  public:
-  explicit RangeFileEncoder(GroupId group) : group_(group) {}
+  // The blocks are not copied while they stay within expected_size.
+  explicit RangeFileEncoder(GroupId group, std::size_t expected_size = 0)
+      : group_(group), blocks_(expected_size) {}
 
   // batch has records, and starts at or above the end of the previous one.
   void add_batch(Bytes batch);

@@ -42,9 +42,8 @@ def test_keeps_offsets_and_commits_of_kafka(kafka, target):
     log.append_values([b"third"])
     run_mirror(kafka, target)
     assert target.consume_lines(TOPIC) == ["first", "second", "third"]
-    assert "mirrored gaps" in wait_until(
-        lambda: target.call_node(1, "upgrade.revert", format_version=7).get("error"),
-        "the refusal")["message"]
+    assert "mirrored gaps" in target.run_admin("upgrade", "revert", "--format-version=7",
+                                               expected_status=1).stderr
 
 
 def test_copy_of_a_copy_and_salvage_take_no_marker_for_a_record(kafka, source, target):

@@ -6,7 +6,6 @@ from confluent_kafka import KafkaException
 from harness.clients.transactions import create_transactional_producer, write_transaction
 from harness.commands import wait_until
 from harness.scenarios.transaction_requests import InitRequest
-from harness.symptoms import check_symptom
 
 
 @pytest.mark.parametrize("is_transaction_open", [
@@ -29,6 +28,7 @@ def test_producer_starts_after_partition_is_sealed(start_fault_cluster, connect_
 
 
 @pytest.mark.parametrize("is_predecessor_committed", [
+    False, pytest.param(True, marks=pytest.mark.bug(5912))])
 def test_abort_succeeds_after_sealed_partition_is_refused(start_fault_cluster,
                                                           is_predecessor_committed):
     cluster = start_fault_cluster(3, 1, 1)
@@ -46,9 +46,4 @@ def test_abort_succeeds_after_sealed_partition_is_refused(start_fault_cluster,
     with pytest.raises(KafkaException, match="POLICY_VIOLATION") as refusal:
         producer.commit_transaction(60)
     assert refusal.value.args[0].txn_requires_abort()
-    try:
-        producer.abort_transaction(60)
-    except KafkaException as error:
-        with check_symptom():
-            assert "INVALID_TXN_STATE" not in str(error)
-        raise
+    producer.abort_transaction(60)

@@ -83,7 +83,7 @@ TEST_F(CompactionTest, NeitherRemovesNorUsesRecordsWithinTheMinimumLag) {
 TEST_F(CompactionTest, WaitsForTheDirtyRatioOrTheMaximumLag) {
   append_updates(100, 100);
   compact_log();
-  set_policy(CompactionPolicy{.max_lag_ms = 3'600'000});
+  set_policy(CompactionPolicy{.max_lag_ms = 3'600'000, .min_dirty_ratio = 0.5});
   append_updates(80, 100);
   run_for(10min);
   EXPECT_THAT(read_log(), SizeIs(180));

@@ -51,7 +51,8 @@ class RangeBuilding : public testing::Test {
     SurvivorFinder finder(SpillStore(*std::move(file), check_space, 256), 512, hash_key);
     for (int index = 0; index < 3 * key_count; ++index) {
       const std::string key = std::to_string(index % key_count);
-      EXPECT_TRUE(finder.add_record(disk, to_bytes(key), Offset{index}, true));
+      finder.add_record(to_bytes(key), Offset{index}, true);
+      EXPECT_TRUE(finder.flush_records(disk));
     }
     std::set<Offset> offsets;
     const auto add_offset = [&](Offset offset) {
