@@ -16,5 +16,8 @@
 - **Third fix:** The answer of any peer proved nothing, because that peer can have missed the growth too. A growth now needs a majority of each existing partition to be up, or `--force`,
   and a booting node describes a topic once a majority of one of its partitions has answered. The two majorities share a node. The survey asks up to 16 such members every 0.7 s, because
   three peers at a time would take most of an hour at 1,000 nodes. Tests: `tests/scenarios/topic_growth_test.cpp`.
-- **What remains:** A forced growth, which is the expected failure, and a majority that crashes before it is reported down or has stored the growth. Such a node has the same disk and the
-  same messages as in a run in which the topic never grew, and there it must describe the topic. Only a growth in two phases closes that; it was not built.
+- **Fourth fix:** A majority could crash before it was reported down or had stored the growth. From format 8, a growth has two phases: it is announced, and happens once a majority of each
+  partition has stored that. A node that has an announcement, or hears of one, waits for a session. The request gets `kUnavailable` meanwhile, which its node already repeats, so the control primary holds nothing.
+  An announcement is withdrawn 10 s after the last attempt.
+- **Its cost:** A growth takes one more report of the members. A control outage that begins during it leaves booting nodes without a count for that topic.
+- **What remains** is a limit: a forced growth, which is the expected failure. Such a node has the same disk and the same messages as in a run in which the topic never grew, and there it must describe the topic.

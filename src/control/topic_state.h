@@ -80,6 +80,8 @@ struct TopicState {
   std::uint64_t promotion_count = 0;
   // The metadata version that changed mirror_state, until every running node has confirmed it.
   std::optional<MetadataVersion> mirror_change_version;
+  // The metadata version that announced more partitions. See control/policy/topic_growth.h.
+  std::optional<MetadataVersion> growth_version;
 
   // Only kControlTopic has the remaining fields.
   // The CRC-32C of each name that a purge or a rename has released.
@@ -124,6 +126,7 @@ struct TopicState {
     field("decoy_key", self.decoy_key);
     field("cluster_settings", self.cluster_settings);
     field("is_compaction_delayed", self.is_compaction_delayed);
+    field("growth_version", self.growth_version);
   }
 };
 

@@ -116,7 +116,8 @@ void KafkaBackend::mark_unknown_partitions() {
     const bool is_unknown =
         !has_name ||
         (has_peer_reply_ ? count != peer_partition_counts_.end() && count->second > latest_count
-                         : !has_sole_replica(*view_.metadata, topic, options_.node_id));
+                         : latest->state.growth_version ||
+                               !has_sole_replica(*view_.metadata, topic, options_.node_id));
     if (std::exchange(topic.has_unknown_partitions, is_unknown) != is_unknown)
       ++cache_expiry_count_;
   }

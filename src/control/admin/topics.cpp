@@ -9,6 +9,7 @@
 #include "control/policy/mirror_targets.h"
 #include "control/policy/placement.h"
 #include "control/policy/repair.h"
+#include "control/policy/topic_growth.h"
 #include "control/policy/topic_lifecycle.h"
 #include "control/retention_delay.h"
 #include "format/entry_limits.h"
@@ -124,12 +125,9 @@ Result<> check_partition_capacity(const ClusterView& view, std::size_t added_cou
                         deleted_count, oldest_deleted->name));
 }
 
-// Stores topic, and adds the partitions that it lacks below partition_count.
-Result<Json> store_topic(ClusterView& view, const TopicDefinition& topic,
-                         std::uint32_t partition_count, bool is_dry_run,
-                         const Json* node_lists = nullptr) {
-  const ClusterMetadata& metadata = view.get_metadata();
-  const Topic* existing = metadata.find_topic(topic.id);
+Result<> check_partition_count(const ClusterView& view, const TopicDefinition& topic,
+                               std::uint32_t partition_count) {
+  const Topic* existing = view.get_metadata().find_topic(topic.id);
   const std::size_t old_count = existing == nullptr ? 0 : existing->partitions.size();
   const std::size_t min_count = std::max<std::size_t>(old_count, 1);
   const std::size_t max_count =
@@ -142,11 +140,21 @@ Result<Json> store_topic(ClusterView& view, const TopicDefinition& topic,
             ? ""
             : describe_final_limit(partition_count, kPartitionLimits.max_topic_count));
   }
+  if (partition_count == old_count || topic.is_internal()) return {};
+  return check_partition_capacity(view, partition_count - old_count, partition_count);
+}
+
+// Stores topic, and adds the partitions that it lacks below partition_count.
+Result<Json> store_topic(ClusterView& view, const TopicDefinition& topic,
+                         std::uint32_t partition_count, bool is_dry_run,
+                         const Json* node_lists = nullptr) {
+  TRY(check_partition_count(view, topic, partition_count));
+  const ClusterMetadata& metadata = view.get_metadata();
+  const Topic* existing = metadata.find_topic(topic.id);
+  const std::size_t old_count = existing == nullptr ? 0 : existing->partitions.size();
   MetadataDelta delta{.next_topic_id = std::max(metadata.next_topic_id, topic.id + 1),
                       .topics = {topic}};
   if (partition_count > old_count || node_lists != nullptr) {
-    if (!topic.is_internal())
-      TRY(check_partition_capacity(view, partition_count - old_count, partition_count));
     for (const auto& node : view.list_nodes()) {
       // A new control primary learns within session_timeout which nodes are down.
       if (node_lists == nullptr && view.get_observation(node->id).liveness == Liveness::kUnknown)
@@ -192,25 +200,6 @@ Result<> check_alteration(const ClusterView& view, const Topic& existing,
       "loss of {} nodes; use force (--force) to allow it",
       topic.replica_count, existing.replica_count - topic.replica_count, existing.replica_count,
       existing.name, topic.replica_count / 2);
-}
-
-// Members that miss a growth could later boot without a control quorum, and serve the old count.
-Result<> check_growth(const ClusterView& view, const Topic& topic) {
-  for (GroupId group{topic.id}; group.partition < topic.partitions.size(); ++group.partition) {
-    const format::Membership& membership = topic.partitions[group.partition]->membership;
-    const auto live_count =
-        std::ranges::count_if(membership.members, [&](const format::Member& member) {
-          return view.get_observation(member.node).liveness != Liveness::kDown;
-        });
-    if (std::cmp_greater_equal(live_count, membership.get_majority_size()) ||
-        !is_in_service(view, group))
-      continue;
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "a majority of {} is down, and could report the old partition count to "
-                      "producers; start its nodes, or use force (--force)",
-                      view.format_group(group));
-  }
-  return {};
 }
 
 bool has_equal_retention(const TopicSettings& first, const TopicSettings& second) {
@@ -285,14 +274,20 @@ Result<Json> alter_topic(ClusterView& view, const Arguments& arguments) {
   const bool is_forced = TRY(arguments.get_value("force", false));
   const bool is_dry_run = TRY(arguments.get_value("dry_run", false));
   TRY(check_alteration(view, *existing, topic, is_forced));
-  if (partition_count > existing->partitions.size() && !is_forced)
-    TRY(check_growth(view, *existing));
+  const bool is_growth = partition_count > existing->partitions.size();
+  if (is_growth) {
+    if (!is_forced) TRY(check_growth(view, *existing));
+    TRY(check_partition_count(view, topic, partition_count));
+    if (!is_forced && !is_dry_run) TRY(request_growth(view, *existing));
+    topic.state.growth_version.reset();
+  }
   delay_retention(*existing, topic);
   // The force of a call that sets no retention limit does not apply to an earlier change.
   if ((is_forced && has_retention_key(arguments.find_json("config"))) ||
       has_full_disk(view, *existing))
     topic.state.end_retention_delay();
   TRY(store_topic(view, topic, partition_count, is_dry_run, arguments.find_json("assignments")));
+  if (is_growth && !is_dry_run) view.topic_timers.growth_request_times.erase(topic.id);
   if (!is_dry_run && !has_equal_retention(existing->settings, topic.settings))
     view.topic_timers.retention_start_times[topic.id] = view.topic_timers.run_time;
   if (topic.replica_count != existing->replica_count && !view.defers_planning)

@@ -34,7 +34,9 @@ AdminReply PartitionSurvey::make_reply(const AdminRequest& request) const {
   if (metadata.version > request.base_version) {
     std::vector<TopicId> live_ids;
     for (const auto& [id, topic] : metadata.topics) {
-      if (topic->partitions.size() > 1) counts[std::to_string(id.value)] = topic->partitions.size();
+      // An announced growth may have happened.
+      const std::size_t count = topic->partitions.size() + (topic->state.growth_version ? 1 : 0);
+      if (count > 1) counts[std::to_string(id.value)] = count;
       if (id >= kFirstUserTopic && !topic->config.deletion) live_ids.push_back(id);
     }
     counts["topics"] = {{"next_id", metadata.next_topic_id}, {"live_ids", live_ids}};
@@ -144,7 +146,8 @@ void PartitionSurvey::handle_reply(NodeId node, const Result<AdminReply>& reply)
   answered_nodes_.insert(node);
   std::erase_if(unconfirmed_topics_, [&](TopicId id) {
     const Topic* topic = cache_.get_latest().find_topic(id);
-    const bool is_confirmed = topic == nullptr || has_majority_answered(*topic);
+    const bool is_confirmed =
+        topic == nullptr || (!topic->state.growth_version && has_majority_answered(*topic));
     if (is_confirmed) {
       counts[id] = surveyed_counts_[id];
     } else if (is_first_reply || counts.contains(id)) {

@@ -9,8 +9,9 @@
 namespace vrlog::control {
 
 // While a node has no session, it asks its peers whether topics have grown. A producer that is told
-// the former partition count would send keys to other partitions. A growth needs a majority of each
-// partition to be up, so after a boot a topic is described once a majority of one has answered.
+// the former partition count would send keys to other partitions. A majority of each partition
+// knows of a growth or its announcement, so after a boot a topic is described once a majority of
+// one has answered.
 class PartitionSurvey {
  public:
   static constexpr std::string_view kOperation = "node.count_partitions";

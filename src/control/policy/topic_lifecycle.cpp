@@ -5,6 +5,7 @@
 #include "control/policy/health.h"
 #include "control/policy/mirror_targets.h"
 #include "control/policy/topic_fencing.h"
+#include "control/policy/topic_growth.h"
 #include "control/text.h"
 #include "format/features.h"
 
@@ -362,6 +363,7 @@ void advance_topic_lifecycles(ClusterView& view) {
   end_retention_delays(view);
   advance_deletions(view);
   finish_mirror_changes(view);
+  update_growth_announcements(view);
 }
 
 }  // namespace vrlog::control

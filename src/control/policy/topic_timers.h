@@ -25,6 +25,8 @@ struct TopicTimers {
   std::map<TopicId, DeletionTimer> deletions;
   // The run_time at which each delay of a shorter retention started.
   std::map<TopicId, Duration> retention_start_times;
+  // The run_time of the last request to add partitions to each topic.
+  std::map<TopicId, Duration> growth_request_times;
 };
 
 }  // namespace vrlog::control
