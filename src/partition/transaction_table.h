@@ -6,7 +6,7 @@
 
 #include "base/result.h"
 #include "partition/command.h"
-#include "storage/segment/batch_view.h"
+#include "partition/record_batch.h"
 
 namespace vrlog::partition {
 
@@ -45,6 +45,7 @@ struct TransactionalProducer : ParticipantState {
   }
 };
 
+Record make_marker_record(Decision decision, std::int64_t timestamp);
 // Returns the control batch that ends a transaction, as Kafka writes it.
 Buffer build_marker(std::int64_t producer_id, std::int16_t epoch, Decision decision,
                     std::int64_t timestamp);
@@ -74,6 +75,8 @@ struct TransactionTable {
 
   // batch is transactional.
   Result<> apply_batch(storage::BatchView batch, LogTime log_time);
+  // Ends the open transaction of producer_id, which has records, at marker_offset.
+  void end_transaction(std::int64_t producer_id, Decision decision, Offset marker_offset);
   void apply_command(const TransactionCommand& command);
   // Call it once no batch below start can be read any more.
   void trim_ranges(Offset start);
