@@ -36,8 +36,9 @@ class NodeEnvironment {
   virtual bool has_witnessing_predecessor() const { return false; }
   // The problems of the process and its machine.
   virtual NodeProblems list_problems() { return {}; }
-  // Follows each change of the metadata.
+  // These two follow each change of the metadata.
   virtual void publish_roll_order(const std::optional<control::RollOrder>& /*order*/) {}
+  virtual void publish_upgrade_permit(bool /*is_held*/) {}
 };
 
 // A client connection between two requests, as one process passes it to its successor.
@@ -94,6 +95,8 @@ class Node {
   virtual void drain_primaries(Duration timeout, Function<void(Result<>)> on_done) = 0;
   virtual void cancel_drain() = 0;
 
+  // See kafka::Server::close_idle_producers.
+  virtual void close_idle_producers() = 0;
   // Answers producers that follow leader hints with the current primaries from now on. It precedes
   // an exit that has no successor.
   virtual void redirect_clients() = 0;

@@ -88,6 +88,7 @@ class RollingCluster : public ModelCluster {
       follow_order(*node);
     }
     if (std::exchange(has_stale_groups_, false)) report_groups();
+    view.permit_window.record_heartbeat_delay({});
     advance_roll(view);
     advance_fleet_roll(view);
   }
@@ -140,6 +141,24 @@ TEST(FleetRoll, SpreadsTheRacksOverTheDurationAndEndsWithTheControlPrimary) {
   EXPECT_THAT(racks, ElementsAre(0, 1, 2, 3));
   EXPECT_EQ(cluster.upgrades[45].first + cluster.upgrades[46].first, 2 + 3);
   EXPECT_EQ(cluster.upgrades[47].first, 1);
+}
+
+TEST(FleetRoll, WithoutADurationTakesFewerRoundsThanALargeClusterHasRacks) {
+  RollingCluster cluster(240, 24);
+  cluster.view.restart_waves =
+      std::make_shared<const RestartWaves>(plan_restart_waves(cluster.get_metadata()));
+  cluster.start_roll();
+  ASSERT_TRUE(cluster.run_until("complete", 2min));
+  std::map<Duration, std::size_t> round_sizes;
+  for (const auto& [node, time] : cluster.upgrades) ++round_sizes[time];
+  RecordProperty("round_sizes", testing::PrintToString(round_sizes));
+  EXPECT_LE(round_sizes.size(), 18);
+  std::size_t upgraded_count = 0;
+  for (const auto& [time, size] : round_sizes) {
+    EXPECT_LE(size, std::max<std::size_t>(1, upgraded_count));
+    upgraded_count += size;
+  }
+  EXPECT_EQ(cluster.upgrades.back().first, 1);
 }
 
 TEST(FleetRoll, WithoutADurationUpgradesSeveralNodesOfARackAtOnce) {

@@ -3,7 +3,6 @@
 #include "control/policy/formats.h"
 #include "control/policy/permits.h"
 #include "control/policy/roll/fleet_roll.h"
-#include "control/primary/broadcast_schedule.h"
 #include "format/support.h"
 
 namespace vrlog::control {
@@ -12,6 +11,8 @@ namespace {
 // These keep RollState within one entry.
 constexpr std::size_t kMaxBlockedBuildCount = 16;
 constexpr std::size_t kMaxTextSize = 300;
+// The node's peers are sent its permit at once. The others learn of it before any new leader.
+constexpr Duration kPermitDeliveryDelay = 50ms;
 
 FormatVersion get_newest_version(const ClusterView& view) {
   const auto& versions = view.get_metadata().node_summary.max_format_versions;
@@ -92,7 +93,7 @@ void add_roll_status(const ClusterView& view, Json& status) {
 
 void add_format_status(const ClusterView& view, Json& status) {
   const ClusterMetadata& metadata = view.get_metadata();
-  bool is_pending = metadata.formats.pending_finalize ||
+  bool is_pending = metadata.formats.pending_finalize || metadata.formats.pending_revert ||
                     metadata.formats.floor > get_active_versions(metadata).max;
   std::map<FormatVersion, std::size_t> group_counts;
   metadata.for_each_group([&](GroupId group, const Assignment& assignment) {
@@ -144,7 +145,7 @@ Result<Json> request_permit(ClusterView& view, const Arguments& arguments) {
       {"reason", blocker},
       // Up to 500 waiting nodes together then send at most 250 requests a second.
       {"poll_interval_ms", std::clamp<std::size_t>(4 * view.permit_requests.size(), 100, 2000)},
-      {"delivery_delay_ms", BroadcastSchedule(view).get_max_delivery_delay() / 1ms},
+      {"delivery_delay_ms", kPermitDeliveryDelay / 1ms},
       {"abort_count", abort_count}};
 }
 
@@ -163,6 +164,7 @@ Result<Json> return_permit(ClusterView& view, const Arguments& arguments) {
     return make_progress_json("the node's groups have not compared state digests");
   }
   release_upgrade_permit(view, node->id);
+  reserve_permits(view);
   return make_progress_json("");
 }
 
@@ -265,10 +267,17 @@ Result<Json> revert_upgrade(ClusterView& view, const Arguments& arguments) {
                       "cannot revert: no format version precedes {}", format::kFormat1);
   }
   const auto has_started = [&] {
+    if (const auto& pending = metadata.formats.pending_revert; pending && pending->topics == topics)
+      return version + 1 >= metadata.formats.level;
     return !metadata.formats.pending_finalize &&
            get_active_versions(metadata, topics).max <= version;
   };
-  if (!has_started()) TRY(check_may_start(arguments, "revert"));
+  if (const Result<> may_start = check_may_start(arguments, "revert");
+      !may_start && !has_started()) {
+    // A blocker may have cancelled it.
+    TRY(check_revert(view, version, topics));
+    TRY(may_start);
+  }
   if (!named_version && topics.empty() && version + 1 < get_active_versions(metadata).max)
     return announce_revert_version(view, version);
   Json json = make_format_progress_json(view, version, TRY(revert_format(view, version, topics)));

@@ -107,22 +107,27 @@ TransactionResponse TransactionCoordinator::check_producer(const ProducerQuery& 
 }
 
 // Changes nothing for the repetition of a query that has started the current epoch.
-KafkaError TransactionCoordinator::start_epoch(const InitQuery& query) {
+TransactionResponse TransactionCoordinator::start_epoch(const InitQuery& query) {
   const Checksum checksum =
       compute_checksum(format::encode_value(query.sender, partition::kTransactionVersion));
   const TransactionRecord* known = find_record(query.transactional_id);
   if (known == nullptr) {
     if (owner_.state.get_records().get_row_count() >= kMaxTransactionalIdCount)
-      return kPolicyViolation;
-    if (owner_.host.is_disk_full()) return kCoordinatorNotAvailable;
+      return {kPolicyViolation};
+    if (owner_.host.is_disk_full()) return {kCoordinatorNotAvailable};
   } else if (known->init_checksum == checksum) {
-    return kNoError;
+    return {};
   } else if (query.producer.producer_id >= 0 && query.producer != known->get_producer()) {
-    if (query.producer != known->previous_producer) return kProducerFenced;
-    if (known->init_checksum) return kNoError;
+    if (query.producer != known->previous_producer) return {kProducerFenced};
+    if (known->init_checksum) return {};
+  } else if (query.producer.producer_id < 0 && known->position.is_open) {
+    // It may be an abandoned attempt of the producer that it would fence. The proof is for the
+    // epoch, because a busy producer would outdate one for the fence's version.
+    const std::uint64_t version = known->position.epoch + 1;
+    if (query.sender.proven_version != version) return {kConcurrentTransactions, version};
   }
   const bool needs_producer_id = known == nullptr || known->position.epoch >= kMaxClientEpoch;
-  if (needs_producer_id && !query.new_producer_id) return kNeedsProducerId;
+  if (needs_producer_id && !query.new_producer_id) return {kNeedsProducerId};
 
   TransactionRecord& record = activate_id(query.transactional_id).record;
   const auto next_epoch =
@@ -138,12 +143,12 @@ KafkaError TransactionCoordinator::start_epoch(const InitQuery& query) {
   record.timeout_ms = query.timeout_ms;
   record.start_time_ms = -1;
   store_record(query.transactional_id);
-  return kNoError;
+  return {};
 }
 
 void TransactionCoordinator::handle_query(const InitQuery& query, Requester& requester) {
-  if (const KafkaError error = start_epoch(query); error != kNoError)
-    return owner_.replies.add_response(requester, TransactionResponse{error});
+  if (const TransactionResponse refusal = start_epoch(query); refusal.error != kNoError)
+    return owner_.replies.add_response(requester, refusal);
   respond_after_decisions(
       query.transactional_id, requester,
       TransactionResponse{.producer = find_record(query.transactional_id)->get_producer()});
@@ -153,12 +158,11 @@ void TransactionCoordinator::handle_query(const AddParticipantsQuery& query, Req
   const std::string& transactional_id = query.transactional_id;
   if (const TransactionResponse refusal = check_producer(query); refusal.error != kNoError)
     return owner_.replies.add_response(requester, refusal);
-  if (query.participants.empty())
-    return owner_.replies.add_response(requester, TransactionResponse{});
+  if (query.participants.empty()) return refuse_participants(query, requester, kNoError);
   // This bounds the number of decisions that are stored but not awaited.
   for (const GroupId participant : query.participants) {
     if (const KafkaError error = check_participant(participant); error != kNoError)
-      return owner_.replies.add_response(requester, TransactionResponse{error});
+      return refuse_participants(query, requester, error);
   }
   ActiveId& active = activate_id(transactional_id);
   TransactionRecord& record = active.record;
@@ -171,7 +175,7 @@ void TransactionCoordinator::handle_query(const AddParticipantsQuery& query, Req
   std::set<GroupId> participants = record.participants;
   participants.insert(query.participants.begin(), query.participants.end());
   if (participants.size() > kMaxParticipantCount)
-    return owner_.replies.add_response(requester, TransactionResponse{kPolicyViolation});
+    return refuse_participants(query, requester, kPolicyViolation);
 
   if (!std::exchange(record.position.is_open, true)) {
     active.start_time = owner_.clock.get_monotonic_time();
@@ -194,6 +198,18 @@ void TransactionCoordinator::handle_query(const AddParticipantsQuery& query, Req
         if (is_applied && !is_parallel) open_participants(query, position, id);
         finish_registration_part(id, is_applied);
       }));
+}
+
+// The client has begun another transaction, so its abort no longer contradicts the last commit.
+void TransactionCoordinator::refuse_participants(const AddParticipantsQuery& query,
+                                                 Requester& requester, KafkaError error) {
+  if (find_record(query.transactional_id)->has_committed(query.producer)) {
+    TransactionRecord& record = activate_id(query.transactional_id).record;
+    std::erase(record.committed_producers, query.producer);
+    record.fence.bind_sender(query.sender);
+    store_record(query.transactional_id);
+  }
+  owner_.replies.add_response(requester, TransactionResponse{error});
 }
 
 void TransactionCoordinator::open_participants(const AddParticipantsQuery& query,
