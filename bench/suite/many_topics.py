@@ -31,8 +31,10 @@ def merge_summaries(summaries: list[Any]) -> Any:
     histogram = merge_histograms(summary["append_histogram"] for summary in summaries)
     return {
         "append_latency": compute_quantiles(histogram),
-        "delivery_latency": {key: max(summary["delivery_latency"][key] for summary in summaries)
-                             for key in summaries[0]["delivery_latency"]},
+        # A topic that had no delivery in the period has None for each latency.
+        "delivery_latency": {
+            key: max(summary["delivery_latency"][key] or 0.0 for summary in summaries)
+            for key in summaries[0]["delivery_latency"]},
         **{key: sum(summary[key] for summary in summaries)
            for key in ("appends_per_second", "error_count", "retry_count")},
         **{key: max(summary[key] for summary in summaries)

@@ -79,3 +79,53 @@ memory was 18.2 to 19.4 KiB for each replica on the loaded machine.
 
 The prefetch gains nothing beyond the noise, and is removed. It does not reach the log's entries, the producer table or the tail
 blocks, which are allocations of their own.
+
+## With the iteration budget, beside 1.5.0
+
+`2cdd709b` has the changes of [iteration-budget.md](../design/iteration-budget.md). It ran on a 32-vCPU EPYC guest of its own, three times. Three cases ran at once
+on separate cores: `dense-roll` of 1.6.0 on the disk, `dense-roll` of 1.5.0 on tmpfs, which favours it, and `wide-capacity` on tmpfs. The rolls warmed up for 30 s,
+not 60. The host withheld 559, 4 and 90 s of CPU time in the three runs of about 150 s, and that decides more than the build does.
+
+| 10,000 replicas; each cell is one run | Release | Host wait 559 s | 4 s | 90 s | Target |
+|---|---|---|---|---|---|
+| Longest stall of each upgrade, ms | 1.5.0 | 590, 487, 483 | No report | 201, 98, 260 | 50 |
+| | 1.6.0 | No report | 19, 17, 23 | **186**, 22, 30 | |
+| Longest append on the server in each upgrade, bucket in ms | 1.5.0 | 131, 66, 131 | 33, 66, 66 | 66, 66, 66 | |
+| | 1.6.0 | 33, 131, 131 | 16, 33, 33 | 131, 16, 33 | |
+| Duration of an upgrade, s | 1.5.0 | 9.0 to 10.1 | No report | 7.5 to 9.3 | 20 |
+| | 1.6.0 | No report | 11.1 to 12.7 | 12.0 to 14.3 | |
+| Stop and start: stall, ms | 1.5.0 | 336 | No report | 111 | 200 |
+| | 1.6.0 | No report | 103 | 21 | |
+| Crash: stall, ms | 1.5.0 | 1,008 | No report | 532 | 250; 400 for librdkafka 2.0.2 |
+| | 1.6.0 | No report | **397** | **344** | |
+| Longest iteration of an event, bucket in ms | 1.6.0 | **33 to 66** | **16 to 33** | **33** | 2 |
+
+The first run of 1.6.0 exceeded my limit of 150 s. The second of 1.5.0 ended in an error of the suite, since fixed, when a topic had no delivery in a period.
+`48345045` above had upgrade stalls of 33 to 295 ms, but on another guest, so the budget's own gain is likely and not proven. By the same comparison
+**a crash stalls longer than before** (260 to 340 ms). I did not trace that. Failover of groups without a request now shares the jobs' sixteenth.
+
+| 1,200 replicas, one run; ms | 1.5.0 on tmpfs | 1.6.0 on the disk | Target |
+|---|---|---|---|
+| Longest stall of each upgrade | 12.9, 11.3, 9.7 | 8.6, 10.8, 8.5 | 25 |
+| Stop and start; crash | 22; 123 | 10; 115 | 200; 250 |
+| Longest iteration, bucket | | **16 to 33** | 2 |
+
+| `wide-capacity`: appends/s on 1,200 partitions (over the rate on 24) | Host wait 559 s | 4 s | 90 s |
+|---|---|---|---|
+| 1.5.0 | 29,500 (0.06) | 130,500 (0.22) | 39,900 (0.08) |
+| 1.6.0 | 99,600 (**0.24**) | 212,600 (**0.397**) | 138,500 (**0.28**) |
+| 1.6.0 under `PR_SET_THP_DISABLE` | 126,100 (0.33) | 150,500 (0.29) | 138,400 (0.29) |
+
+Huge pages gained 41% in the undisturbed run, and nothing or less in the others, so their gain is not established. The target of 0.4 is missed. An entry still
+holds about five records, and touches a replica of 3.4 KB and a partition of 4.7 KB on three nodes. Nothing was removed from that path.
+
+An idle node with 10,000 replicas took 1.7% of a core and **20.9 KiB** for each replica, in one run. Lazy disk queues and tail blocks, and a smaller WAL index, saved
+1 KiB together. Of the rest, 8.1 KB are the two objects above, 1.5 KB the executable's pages, 1.4 KB free heap and 1.1 KB the store's slot. The search for ranges
+to collapse took 0.25% of a core, and has since become ten times rarer.
+
+### 100,000 partitions on 30 nodes
+
+One run, with a host wait of 108 s in 130 s: creation took 40 s, and a roll of ten nodes at a time 56 s, with a p99 of 156 ms and a longest stall of **2,720 ms**.
+[The earlier run](../design/control-plane-cost.md) had 152 and 1,163 ms, so nothing was gained, and the stall may be worse. Up to 26 of the 32 cores were busy over 5 s,
+a node's boot took 8 s, and the roll made 600,000 view changes of replicas. It was not profiled. Thirty dense nodes on one guest cannot
+separate the design's share from the lack of cores.

@@ -27,8 +27,11 @@ constexpr std::size_t kMinMappingSize = 4 * kHugePageSize;
 constexpr Duration kMinCopyDuration = 50us;
 constexpr Duration kCopyPause = 2ms;
 constexpr int kMaxCopyCount = 32;
+// A pass over a heap that is collapsed already still takes milliseconds.
+constexpr Duration kCompletePassInterval = 20s;
 
 constinit std::atomic_bool is_requested = false;
+constinit MonotonicTime next_pass_time;
 
 bool are_huge_pages_enabled() {
   std::ifstream file("/sys/kernel/mm/transparent_hugepage/enabled");
@@ -70,7 +73,9 @@ bool is_nearly_resident(std::span<std::byte> memory) {
 }
 
 void collapse_heap_pages() {
-  if (!is_requested.exchange(false) || !are_huge_pages_enabled()) return;
+  if (std::chrono::steady_clock::now() < next_pass_time || !is_requested.exchange(false) ||
+      !are_huge_pages_enabled())
+    return;
   int copy_count = 0;
   for (const std::span<std::byte> range : list_heap_ranges()) {
     if (!is_nearly_resident(range)) continue;
@@ -82,6 +87,8 @@ void collapse_heap_pages() {
     if (++copy_count == kMaxCopyCount) return;
     std::this_thread::sleep_for(kCopyPause);
   }
+  if (copy_count <= kMaxCopyCount / 8)
+    next_pass_time = std::chrono::steady_clock::now() + kCompletePassInterval;
 }
 
 }  // namespace vrlog
