@@ -245,6 +245,8 @@ ReplyBody Primary::add_subscriber(Sender sender, MetadataVersion version) {
   transport_.send_encoded_reply(
       sender.connection, transport_.encode_frame(Update{.deltas = state_.list_deltas(version)},
                                                  metadata.get_format_version()));
+  // A predecessor passes on its clients only once its successor has the same metadata.
+  send_deferred_deltas(sender.node);
   return AdminReply{.version = metadata.version};
 }
 
@@ -401,8 +403,11 @@ void Primary::broadcast_update() {
     if (const auto session = sessions_.find(node); session != sessions_.end())
       send_pending_frames(session->second);
   }
-  for (const auto& [connection, sender] : subscribers_)
+  for (const auto& [connection, sender] : subscribers_) {
     transport_.send_encoded_reply(connection, frame);
+    if (const auto successor = sessions_.find(sender.node); successor != sessions_.end())
+      send_pending_frames(successor->second);
+  }
   // Changes accumulate until this broadcast has been sent.
   sends_.enqueue_send([this]() -> std::size_t {
     broadcast_time_ = MonotonicTime::max();
