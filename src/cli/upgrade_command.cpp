@@ -59,6 +59,11 @@ void print_status(const Json& status) {
     fmt::print("  no newer format version is supported by every node\n");
   }
   print_first_lines(status.at("finalize_blockers"), kMaxRowCount);
+  // A control primary of release 1.5.0 lacks the field.
+  if (const Json blockers = status.value("revert_blockers", Json()); !blockers.empty()) {
+    make_line_printer("A revert to format version {revert_format_version} is blocked:")(status);
+    print_first_lines(blockers, kMaxRowCount);
+  }
   if (status.at("is_format_change_pending")) fmt::print("A format change is in progress.\n");
   make_line_printer(status.at("is_paused") ? "Restart permits  paused: {pause_reason}"
                                            : "Permit holders   {permit_holders}")(status);

@@ -8,6 +8,28 @@
 #include "format/features.h"
 
 namespace vrlog::control {
+namespace {
+
+std::string find_user_revert_blocker(std::string_view name, const User& user,
+                                     FormatVersion version) {
+  if (!has_feature(version, Feature::kKafkaAcls)) {
+    if (std::ranges::any_of(user.grants, &Grant::is_denied))
+      return fmt::format("a denial of user {:?}; revoke it", name);
+    if (name == kWildcardUser) return fmt::format("the rights of {:?}; revoke them", name);
+  }
+  if (!has_feature(version, Feature::kExactGrants) &&
+      std::ranges::any_of(user.grants, &Grant::is_exact))
+    return fmt::format("a right of user {:?} on an exact name; revoke it", name);
+  for (const Grant& grant : user.grants) {
+    if (version < get_first_version(grant.resource))
+      return fmt::format("a right of user {:?} on transactional IDs; revoke it", name);
+    if (version < get_first_version(grant.right))
+      return fmt::format("the right describe or create of user {:?}; revoke it", name);
+  }
+  return {};
+}
+
+}  // namespace
 
 void clear_newer_fields(MetadataDelta& snapshot, FormatVersion version) {
   if (!has_feature(version, Feature::kFleetRolls)) {
@@ -61,44 +83,38 @@ std::string find_topic_revert_blocker(const Topic& topic, FormatVersion version)
   return {};
 }
 
-std::string find_metadata_revert_blocker(const ClusterMetadata& metadata, FormatVersion version) {
+std::vector<std::string> list_metadata_revert_blockers(const ClusterMetadata& metadata,
+                                                       FormatVersion version) {
+  std::vector<std::string> blockers;
   if (const auto& roll = metadata.roll.fleet_roll;
       roll && roll->is_active() && !has_feature(version, Feature::kFleetRolls))
-    return fmt::format("the roll to release {:?}; wait for its end, or abort it", roll->release);
+    blockers.push_back(
+        fmt::format("the roll to release {:?}; wait for its end, or abort it", roll->release));
   std::size_t partition_count = 0;
   for (const auto& [id, topic] : metadata.topics)
     partition_count += topic->is_internal() ? 0 : topic->partitions.size();
   if (!has_feature(version, Feature::kPartitionLimits) &&
       partition_count > kLegacyPartitionLimits.max_cluster_count) {
-    return fmt::format("{} partitions; delete and purge topics until at most {} remain",
-                       partition_count, kLegacyPartitionLimits.max_cluster_count);
+    blockers.push_back(fmt::format("{} partitions; delete and purge topics until at most {} remain",
+                                   partition_count, kLegacyPartitionLimits.max_cluster_count));
   }
   if (metadata.quotas && !has_feature(version, Feature::kQuotas))
-    return "client quotas; delete those that `vrlog quota list` shows";
-  for (const auto& [name, user] : metadata.users) {
-    if (!has_feature(version, Feature::kKafkaAcls)) {
-      if (std::ranges::any_of(user->grants, &Grant::is_denied))
-        return fmt::format("a denial of user {:?}; revoke it", name);
-      if (name == kWildcardUser) return fmt::format("the rights of {:?}; revoke them", name);
-    }
-    if (!has_feature(version, Feature::kExactGrants) &&
-        std::ranges::any_of(user->grants, &Grant::is_exact))
-      return fmt::format("a right of user {:?} on an exact name; revoke it", name);
-    for (const Grant& grant : user->grants) {
-      if (version < get_first_version(grant.resource))
-        return fmt::format("a right of user {:?} on transactional IDs; revoke it", name);
-      if (version < get_first_version(grant.right))
-        return fmt::format("the right describe or create of user {:?}; revoke it", name);
-    }
-  }
+    blockers.emplace_back("client quotas; delete those that `vrlog quota list` shows");
+  for (const auto& [name, user] : metadata.users)
+    blockers.push_back(find_user_revert_blocker(name, *user, version));
   for (const auto& [id, topic] : metadata.topics) {
     // Release 1.5.0 would restore a deleted compacted topic, and then apply retention to it.
-    if (topic->config.deletion &&
-        (topic->config.deletion->is_purged() || !topic->config.has_compact_policy))
-      continue;
-    if (std::string blocker = find_topic_revert_blocker(*topic, version); !blocker.empty())
-      return blocker;
+    if (!topic->config.deletion ||
+        (!topic->config.deletion->is_purged() && topic->config.has_compact_policy))
+      blockers.push_back(find_topic_revert_blocker(*topic, version));
   }
+  std::erase(blockers, "");
+  return blockers;
+}
+
+std::string find_metadata_revert_blocker(const ClusterMetadata& metadata, FormatVersion version) {
+  if (const auto blockers = list_metadata_revert_blockers(metadata, version); !blockers.empty())
+    return blockers.front();
   MetadataDelta snapshot = metadata.make_snapshot();
   clear_newer_fields(snapshot, version);
   BufferBuilder output;

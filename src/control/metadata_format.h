@@ -17,8 +17,10 @@ std::size_t get_max_encoded_size(const auto& value) {
                   format::get_encoded_size(value, get_first_version(Feature::kTopicState) - 1));
 }
 
-// Names a feature in use that version cannot hold, and how to stop using it. Returns an empty
-// string if there is none.
+// Names the features in use that version cannot hold, and how to stop using each.
+std::vector<std::string> list_metadata_revert_blockers(const ClusterMetadata& metadata,
+                                                       FormatVersion version);
+// Returns the first of those, or any other field that version cannot encode, or an empty string.
 std::string find_metadata_revert_blocker(const ClusterMetadata& metadata, FormatVersion version);
 // The same for the settings of one topic.
 std::string find_topic_revert_blocker(const Topic& topic, FormatVersion version);

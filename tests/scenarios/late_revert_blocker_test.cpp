@@ -40,6 +40,33 @@ class LateRevertBlocker : public testing::Test {
   const Json revert{{"format_version", kTransactionVersion - 1}};
 };
 
+TEST_F(LateRevertBlocker, StatusNamesEachBlockerAndItsRemedy) {
+  finalize_version(kTransactionVersion);
+  const auto list_blockers = [&] {
+    return cluster.call_operation("upgrade.status", Json::object())
+        .at("revert_blockers")
+        .get<std::vector<std::string>>();
+  };
+  EXPECT_THAT(list_blockers(), testing::IsEmpty());
+  cluster.call_operation(
+      "topic.create",
+      {{"name", "table"}, {"partitions", 3}, {"config", {{"cleanup.policy", "compact"}}}});
+  cluster.call_operation("topic.alter",
+                         {{"name", "canary"}, {"config", {{"cleanup.policy", "compact"}}}});
+  cluster.report_groups();
+  report_blocker();
+  for (const std::uint32_t partition : {1, 2}) {
+    cluster.change_report({cluster.get_metadata().find_topic("table")->id, partition},
+                          [](GroupReport& report) { report.revert_blocker = "compacted records"; });
+  }
+  EXPECT_THAT(list_blockers(),
+              testing::ElementsAre(
+                  "the metadata uses cleanup.policy of topic \"canary\"; restore the default",
+                  "the metadata uses cleanup.policy of topic \"table\"; restore the default",
+                  "events/0 uses transactions",
+                  "table/1 uses compacted records (the first of 2 partitions)"));
+}
+
 // Bug 4751.
 TEST_F(LateRevertBlocker, CancelsTheRevertBeforeACoordinatorConverts) {
   finalize_version(kTransactionVersion);

@@ -2,6 +2,7 @@
 #include "control/admin/handlers.h"
 #include "control/policy/formats.h"
 #include "control/policy/permits.h"
+#include "control/policy/revert_blockers.h"
 #include "control/policy/roll/fleet_roll.h"
 #include "format/support.h"
 
@@ -211,10 +212,14 @@ Result<Json> get_upgrade_status(ClusterView& view, const Arguments& /*arguments*
   const bool has_newer_format = newest > get_active_versions(metadata).min;
   const std::vector<std::string> blockers =
       has_newer_format ? list_finalize_blockers(view, newest) : std::vector<std::string>();
+  const FormatVersion revert_version = select_revert_version(view, /*is_poll=*/false);
   Json status{{"has_control_quorum", view.has_control_quorum()},
               {"format_level", metadata.formats.level},
               {"format_floor", metadata.formats.floor},
-              {"revert_format_version", select_revert_version(view, /*is_poll=*/false)},
+              {"revert_format_version", revert_version},
+              {"revert_blockers", revert_version < format::kFormat1
+                                      ? std::vector<std::string>()
+                                      : list_revert_blockers(view, revert_version)},
               {"max_common_format_version", get_common_versions(view).max},
               {"can_finalize", has_newer_format && blockers.empty() && view.has_control_quorum()},
               {"finalize_blockers", blockers},

@@ -5,6 +5,7 @@
 #include "control/cluster_settings.h"
 #include "control/metadata_format.h"
 #include "control/policy/delta_parts.h"
+#include "control/policy/revert_blockers.h"
 #include "control/text.h"
 #include "format/features.h"
 
@@ -12,10 +13,6 @@ namespace vrlog::control {
 namespace {
 
 constexpr FormatVersion kTransactionVersion = get_first_version(Feature::kTransactions);
-
-bool is_selected(const std::set<TopicId>& topics, TopicId topic) {
-  return topics.empty() || topics.contains(topic);
-}
 
 void change_formats(ClusterView& view, const FormatState& formats,
                     std::vector<TopicDefinition> topics = {}) {
@@ -142,16 +139,6 @@ std::string find_finalize_delay(const ClusterView& view, const std::set<TopicId>
   });
 }
 
-// Whether a revert to version allows a rollback to a release that ignores the restriction of
-// clients without SASL, while a grant closes some resource to them.
-bool drops_anonymous_restriction(const ClusterMetadata& metadata, FormatVersion version) {
-  return !has_feature(version, Feature::kAnonymousRestriction) &&
-         is_anonymous_restricted(metadata) &&
-         std::ranges::any_of(metadata.users, [](const auto& entry) {
-           return !std::ranges::all_of(entry.second->grants, &Grant::is_denied);
-         });
-}
-
 Result<> check_topic_count(const ClusterMetadata& metadata, std::size_t count,
                            std::string_view advice) {
   const std::size_t limit = get_max_delta_size(metadata) / sizeof(TopicId);
@@ -227,62 +214,14 @@ Result<> start_pending_revert(ClusterView& view, const std::set<TopicId>& topics
 
 Result<> check_revert(const ClusterView& view, FormatVersion version,
                       const std::set<TopicId>& topics) {
-  for (const auto& node : view.list_nodes()) {
-    if (version < node->format_versions.min) {
-      return make_error(
-          ErrorCode::kFailedPrecondition,
-          "cannot revert to format version {}: node {} supports only {}{}", version, node->id,
-          node->format_versions,
-          node->format_versions.min == get_first_version(Feature::kVolumes)
-              ? ", as it has several data_directories; move its replicas that have no "
-                "other copy, and upgrade it with one directory"
-              : "");
-    }
+  std::vector<std::string> blockers = list_revert_blockers(view, version, topics);
+  if (blockers.empty() && is_selected(topics, kControlTopic)) {
+    const std::string field = find_metadata_revert_blocker(view.get_metadata(), version);
+    if (!field.empty()) blockers.push_back("the metadata uses " + field);
   }
-  if (is_selected(topics, kControlTopic) &&
-      drops_anonymous_restriction(view.get_metadata(), version)) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "cannot revert to format version {0}: release 1.5.0 ignores {1}=true, and "
-                      "admits clients without SASL to the resources that grants name; if every "
-                      "node requires SASL, or to accept that, run `vrlog cluster alter --config "
-                      "{1}=false`",
-                      version, kAnonymousRestrictionSetting);
-  }
-  std::string blocker = is_selected(topics, kControlTopic)
-                            ? find_metadata_revert_blocker(view.get_metadata(), version)
-                            : "";
-  for (const TopicId id : topics) {
-    if (blocker.empty())
-      blocker = find_topic_revert_blocker(*view.get_metadata().find_topic(id), version);
-  }
-  if (!blocker.empty()) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "cannot revert to format version {}: the metadata uses {}", version, blocker);
-  }
-  Result<> result;
-  view.get_metadata().for_each_group([&](GroupId group, const Assignment& assignment) {
-    const GroupObservation* report = view.find_last_report(group);
-    // A sealed group may never report to a new control primary.
-    const FormatVersion group_version =
-        report != nullptr ? report->format_version
-                          : view.get_metadata().find_topic(group.topic)->format_version;
-    if (!result || !is_selected(topics, group.topic) || group_version <= version) return;
-    // No transaction opens any more, and those of a coordinator end by their timeouts.
-    if (group.topic == kConsumerGroupTopic && group_version >= kTransactionVersion &&
-        view.get_metadata().formats.level < kTransactionVersion && !assignment.is_sealed)
-      return;
-    if (assignment.is_sealed && view.find_serving_report(group) == nullptr) {
-      result = make_error(ErrorCode::kFailedPrecondition,
-                          "cannot revert to format version {}: {} is sealed and has no primary to "
-                          "convert it; delete its topic",
-                          version, view.format_group(group));
-    } else if (report != nullptr && !report->revert_blocker.empty()) {
-      result = make_error(ErrorCode::kFailedPrecondition,
-                          "cannot revert to format version {}: {} uses {}", version,
-                          view.format_group(group), report->revert_blocker);
-    }
-  });
-  return result;
+  if (blockers.empty()) return {};
+  return make_error(ErrorCode::kFailedPrecondition, "cannot revert to format version {}: {}",
+                    version, blockers.front());
 }
 
 Result<> check_build_versions(const ClusterMetadata& metadata, format::VersionRange versions) {
