@@ -136,6 +136,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [volumes](design/volumes.md): several disks in a node, and the old-disk rules for each.
 - [shard-count](design/shard-count.md): changing the shard count without a refill.
 - [fleet-roll](design/fleet-roll.md): a roll as replicated state.
+- [restart-waves](design/restart-waves.md): the order and the pace of permits in a large cluster.
 - [new-addresses](design/new-addresses.md): nodes that return with another IP address.
 - [bug-4950](bugs/bug-4950-roll-back-loses-the-previous-build.md), [bug-5952](bugs/bug-5952-drain-hides-a-crash.md): a roll-back that skipped a node, and a drain that hid a crash.
 

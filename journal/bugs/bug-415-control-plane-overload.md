@@ -27,3 +27,7 @@ The changes went in together, and beside the removal of idle replicas' ticks, so
 | `client_migration` | 82,507; 597; 3,391 | 14; 0; 0 |
 
 The burst still saturates the machine for 10 to 15 s, so the stalls miss the target of twice the steady one.
+
+All 24 racks ran once, at `cea87c9b` with [permits by waves](../design/restart-waves.md), on 32 idle vCPUs. The roll took 105 s and the burst 22 s. There was no
+`control_quorum_lost`, `node_down` or `roll_paused`, two control primaries started, and the history had no violation. The p99.9 was 270 ms and the longest stall 565 ms. All 32 cores
+were busy for 20 s, and about 23 for the rest.

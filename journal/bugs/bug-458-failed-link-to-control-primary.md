@@ -13,4 +13,8 @@
   If enough backups report none for `session_timeout` after a member went down, the health is `unknown` and the reason says that they follow a primary.
 - **Rejected:** A primary without a control session could become unwilling to lead. In an outage of the control group the sessions end and return at
   different times, so every group would change its view twice, and an overloaded control primary would add view changes to its load.
-- **What remains:** The members of such a group get no restart permit. By reading, a KafkaJS producer whose single leader is the control primary still waits.
+- **Third fix:** That objection does not hold if other nodes keep naming a primary that this node does not hear, because a node names one only during its own session. After 6 s of that, the node
+  hands over its primaries, so their groups are reported and permits follow the ordinary rules. `FailedControlLink.*` tests it.
+- **Wrong guess:** I took those hints from the refusals of registrations. After a few seconds they come only from the search of the seeds, and the primaries returned.
+- **Rejected:** Relaying the session through another control node needs a format, and would make a node look up that some peers cannot reach.
+- **Cost:** The node counts as down, so the other members of its groups of three get no permit until the link returns.

@@ -63,3 +63,32 @@ that asked a survivor could then stop the second member. It now follows the grou
 
 That alone does not protect a StatefulSet whose pods start in parallel: neither its rolling update nor `kubectl delete` asks the disruption budget. The `preStop` hook therefore waits for a restart permit.
 A startup probe on `/health/ready` with a readiness probe on `/health/serving` was rejected: a pod that restarts beside a dead one would never enter the Service.
+
+## The duration of `pod-roll`
+
+The case does not hang. It takes 106 s, three times the downtime, the boot and `client_address_ttl`, and so exceeded a timeout of 100 s. Overlapping two nodes' waits would save a third,
+but would leave the clients with one node that they can reach.
+
+## Producers without idempotence
+
+Such a producer failed twice at a stop, and its back-off doubles. The first failure was the refusal with a leader hint, or for librdkafka 2.0.2 a request that crossed the close.
+The second is the new leader's refusal of an older connection, which [keeps the order](order-without-idempotence.md).
+
+| Option | Outcome |
+|---|---|
+| The new leader closes the client's connection before the hint | On paper. It needs a message between the nodes, and fails the batches of other partitions. |
+| Java's correlation IDs, which count across connections, prove the order | On paper. It would remove both failures, but only for Java, and needs replicated state. |
+| The stopping node closes the connection while no request is in progress (chosen) | The client refreshes its metadata without a failed batch. A stop takes 150 ms longer. A connection that is not idle within 100 ms is treated as before. |
+
+The longest stall in ms in each of three stops, with unchanged addresses, optimized builds and 500 records a second. Each column is one run at a high priority, beside a load average
+of about 120. The first had more noise, up to 200 ms without any event, and librdkafka's debug log.
+
+| Producer | `4104775b` | With the idle close |
+|---|---|---|
+| Java without idempotence | 264, 317, 225 | 123, 120, 111 |
+| librdkafka 2.0.2 without idempotence | 310, 263, 127 | 109, 141, 120 |
+| librdkafka 2.16 without idempotence | 244, 147, 135 | 275, 120, 101 |
+| Idempotent: Java; 2.0.2; 2.16 | At most 87; 223; 173 | At most 27; 108; 131 |
+
+Two stalls of that run miss the 200 ms. The 275 ms fit a request that crossed the close, which no server can exclude. A consumer of librdkafka 2.16 stalled for 768 ms when the primaries
+returned, which fits its back-off of 500 ms after a refused Fetch. Neither was traced.
