@@ -71,6 +71,9 @@ Primary::~Primary() {
   end_all_sessions();
   for (vsr::ProposalCallback& on_outcome : commit_waiters_)
     on_outcome(is_partly_proposed_ ? vsr::Outcome::kUnknown : vsr::Outcome::kNotExecuted);
+  // Freeing the reports of 10,000 groups takes over 10 ms.
+  if (view_.count_groups() > ViewWorker::kGroupsPerIteration)
+    host_.release_in_background(std::make_shared<const ClusterView>(std::move(view_)));
 }
 
 bool Primary::has_quorum() const {
