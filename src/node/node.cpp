@@ -57,15 +57,22 @@ format::VersionRange get_registered_versions(const NodeOptions& options) {
   return versions;
 }
 
-void start_final_checkpoints(Shard& shard) {
+void start_final_checkpoints(Shard& shard, Task on_done) {
   // The clients of a group that no other member has taken over wait until the successor has booted.
-  bool is_urgent = false;
-  shard.get_replicas()->for_each_replica(
-      [&](const replica::HostedReplica& replica) { is_urgent |= replica.is_leading(); });
-  shard.get_replicas()->for_each_replica([is_urgent](replica::HostedReplica& replica) {
-    replica.stop_admitting();
-    replica.get_checkpointer().start_final_checkpoint(is_urgent);
-  });
+  const auto describe_urgency = [](const replica::HostedReplica& replica) {
+    return replica.is_leading() ? "it leads" : "";
+  };
+  auto start_checkpoints = [&shard,
+                            on_done = std::move(on_done)](const std::string& urgency) mutable {
+    scan_replicas(
+        shard,
+        [is_urgent = !urgency.empty()](replica::HostedReplica& replica, const auto& /*set*/) {
+          replica.stop_admitting();
+          replica.get_checkpointer().start_final_checkpoint(is_urgent);
+        },
+        [on_done = std::move(on_done)](bool /*is_complete*/) mutable { on_done(); });
+  };
+  find_replica_problem(shard, describe_urgency, std::move(start_checkpoints));
 }
 
 class RunningNode final : public Node, NodeServices, control::AgentHost {
@@ -280,7 +287,6 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
 
   void release_storage(Task on_released) override {
     distributor_->stop_moving([] {});
-    shards_.post_to_all(&start_final_checkpoints);
     auto release = [this, on_released = std::move(on_released)](const Result<>& /*saved*/) mutable {
       agent_->stop_reporting();
       is_releasing_ = true;
@@ -293,7 +299,9 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
                                volumes_.release_store(std::move(on_released));
                              });
     };
-    waiter_.wait_until(check_checkpointed, kFinalCheckpointTimeout, std::move(release));
+    shards_.run_on_all(&start_final_checkpoints, [this, release = std::move(release)]() mutable {
+      waiter_.wait_until(check_checkpointed, kFinalCheckpointTimeout, std::move(release));
+    });
   }
 
   void export_connections(Function<void(ExportedConnection)> on_connection, Task on_done) override {

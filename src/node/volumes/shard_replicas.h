@@ -60,17 +60,9 @@ class ShardReplicas {
   replica::HostedReplica* find_replica(GroupId group) const {
     return search_sets([group](const replica::ReplicaSet& set) { return set.find_replica(group); });
   }
-  replica::HostedReplica* find_replica_if(auto predicate) const {
-    return search_sets(
-        [&](const replica::ReplicaSet& set) { return set.find_replica_if(predicate); });
-  }
   replica::UnusableSegments* find_unusable_segments(GroupId group) const {
     return search_sets(
         [group](const replica::ReplicaSet& set) { return set.find_unusable_segments(group); });
-  }
-  auto find_problem(absl::FunctionRef<bool(GroupId)> is_relevant) const {
-    return search_sets(
-        [&](const replica::ReplicaSet& set) { return set.find_problem(is_relevant); });
   }
   std::optional<GroupId> find_full_producer_table() const;
   void update_format_policies() const;
@@ -85,8 +77,12 @@ class ShardReplicas {
   void record_message(NodeId sender) {
     for (const auto& part : parts_) part->replicas.record_message(sender);
   }
-  void handle_heartbeat(NodeId sender, const vsr::Heartbeat& heartbeat) {
-    for (const auto& part : parts_) part->replicas.handle_heartbeat(sender, heartbeat);
+  void handle_heartbeat(const replica::ReceivedHeartbeat& received) {
+    for (const auto& part : parts_) part->replicas.handle_heartbeat(received);
+  }
+  Result<> handle_frame(NodeId sender, GroupId group, const format::Frame& frame) {
+    for (const auto& part : parts_) TRY(part->replicas.handle_frame(sender, group, frame));
+    return {};
   }
 
   // The sum over all volumes of this process, so that it never decreases.

@@ -1,3 +1,4 @@
+#include "base/heap_pages.h"
 #include "replica/lifecycle/replica_set.h"
 
 // The part of ReplicaSet that gives the active replicas their ticks and sends their heartbeats.
@@ -5,19 +6,22 @@ namespace vrlog::replica {
 namespace {
 
 constexpr std::uint32_t kTicksPerProblemReport = 10;
+// The objects of fewer replicas fit in the TLB.
+constexpr std::size_t kMinHugeHeapReplicaCount = 256;
 
 }  // namespace
 
 ReplicaSet::HeartbeatsByNode ReplicaSet::handle_tick(MonotonicTime now) {
   if (is_closing_) return {};
   context_.replica_count = running_.size();
+  if (running_.size() >= kMinHugeHeapReplicaCount) request_huge_heap_pages();
   context_.running_clock.get_monotonic_time();
   if (monitor_.handle_tick()) handle_liveness_change();
   isolated_tick_count_ =
       !monitor_.list_nodes().empty() && has_peers() ? isolated_tick_count_ + 1 : 0;
   if (context_.disk_check_deadline && *context_.disk_check_deadline <= now) {
     context_.disk_check_deadline.reset();
-    for_each_replica(std::mem_fn(&HostedReplica::schedule_advance));
+    for (const GroupId group : running_groups_) schedule_background_advance(group);
   }
   const TickScheduler::Duties duties = ticks_.get_next_duties();
   audit_idle_replicas();
@@ -38,6 +42,7 @@ void ReplicaSet::visit_group(GroupId group, TickScheduler::Duties duties, Monoto
   }
   HostedReplica* replica = found->second.replica;
   ReplicaSlot& slot = *found->second.slot;
+  backlog_.flush_group(group);
   replica->handle_tick(now);
   if (duties.should_reconcile) reconcile_slot(group, slot, now);
   if (!duties.should_send_heartbeats || find_replica(group) != replica) return;
@@ -92,7 +97,7 @@ void ReplicaSet::reconcile_slot(GroupId group, ReplicaSlot& slot, MonotonicTime 
   cache_budget_.record_size(group, protocol.get_cache_size());
   activity_.record_position(group, protocol.get_commit_id().op, protocol.get_commit_end_offset(),
                             now);
-  if (!replica.is_voting()) nonvoting_groups_.insert(group);
+  if (!replica.is_voting() && !awaits_first_contact(replica)) nonvoting_groups_.insert(group);
   slot.follower->run_periodic_tasks(replica);
   const TickedCopy facts = slot.get_tick_facts();
   perform_step(group, plan_lifecycle_step(facts));
