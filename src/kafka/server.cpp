@@ -10,6 +10,8 @@ namespace {
 
 // Bounds the work of one event-loop iteration when many connections need attention at once.
 constexpr std::size_t kConnectionsPerIteration = 128;
+// Bounds the search for the next connection to move.
+constexpr std::size_t kDetachmentCandidateCount = 64;
 // Each costs two event loops about 10 us.
 constexpr std::size_t kDetachmentsPerInterval = 8;
 constexpr Duration kDetachmentInterval = 1ms;
@@ -89,6 +91,7 @@ class ShardServer final : public Server, public ConnectionOwner {
     on_detached_ = std::make_shared<DetachCallback>(std::move(on_connection));
     remaining_detachment_count_ =
         static_cast<std::size_t>(fraction * static_cast<double>(connections_.size()));
+    detachment_candidate_count_ = fraction < 1 ? kDetachmentCandidateCount : 1;
     start_detachments();
   }
 
@@ -160,11 +163,27 @@ class ShardServer final : public Server, public ConnectionOwner {
         count - std::exchange(context_.statistics.connection_count, count);
   }
 
+  ConnectionMap::iterator find_connection_after(std::uint64_t id) {
+    const auto next = connections_.upper_bound(id);
+    return next != connections_.end() ? next : connections_.begin();
+  }
+
+  // Prefers a tailing consumer. A producer would wait for its move, and on a frontend for two more
+  // hops with each append.
+  ConnectionMap::iterator choose_detached_connection() {
+    const auto first = find_connection_after(last_detached_id_);
+    auto candidate = first;
+    for (std::size_t index = 0; index < detachment_candidate_count_; ++index) {
+      if (candidate->second.is_tailing()) return candidate;
+      candidate = find_connection_after(candidate->first);
+    }
+    return first;
+  }
+
   void start_detachments() {
     const std::size_t count = std::min(remaining_detachment_count_, kDetachmentsPerInterval);
     for (std::size_t index = 0; index < count && !connections_.empty(); ++index) {
-      auto next = connections_.upper_bound(last_detached_id_);
-      if (next == connections_.end()) next = connections_.begin();
+      const auto next = choose_detached_connection();
       last_detached_id_ = next->first;
       next->second.start_detaching(on_detached_);
     }
@@ -202,6 +221,7 @@ class ShardServer final : public Server, public ConnectionOwner {
   DelayQueue exports_{context_.loop, connections_, 0ms, &Connection::start_export};
   std::shared_ptr<DetachCallback> on_detached_;
   std::size_t remaining_detachment_count_ = 0;
+  std::size_t detachment_candidate_count_ = 1;
   std::uint64_t last_detached_id_ = 0;
   std::unique_ptr<io::Timer> detachment_timer_ =
       context_.loop.create_timer([this] { start_detachments(); });

@@ -24,6 +24,8 @@ constexpr Duration kEvictionTimeout = 5s;
 constexpr Duration kUnreadOutputTimeout = 10min;
 // Below the clients' retry back-off, so that the retry of a refused batch uses a new connection.
 constexpr Duration kCloseDelay = 50ms;
+// A consumer with fewer responses loads its event loop little.
+constexpr Duration kMaxTailingInterval = 50ms;
 
 bool is_bulk_request(Bytes frame) {
   return frame.size() >= BulkScheduler::kMinRequestSize &&
@@ -79,6 +81,11 @@ Connection::~Connection() {
 FetchWaits& Connection::get_fetch_waits() {
   if (!fetch_waits_) fetch_waits_ = std::make_unique<FetchWaits>(context_.shared_tails);
   return *fetch_waits_;
+}
+
+void Connection::pace_next_read() {
+  tailing_deadline_ = context_.get_coarse_time() + kMaxTailingInterval;
+  stream_->pace_next_read();
 }
 
 void Connection::advance_arrival_version(std::uint32_t partition) {

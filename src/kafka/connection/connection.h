@@ -59,7 +59,10 @@ class Connection final : public io::StreamHandler {
 
   io::Address get_remote_address() const { return stream_->get_remote_address(); }
   bool has_peer_closed() const { return stream_->has_peer_closed(); }
-  void pace_next_read() { stream_->pace_next_read(); }
+  // Follows a small Fetch response that has left no backlog.
+  void pace_next_read();
+  // Whether that has happened recently.
+  bool is_tailing() const { return context_.get_coarse_time() < tailing_deadline_; }
   Session& get_session() { return session_; }
   // Returns a version that the coordinator partition had assigned before the current request began
   // to arrive, or the lowest version.
@@ -184,6 +187,7 @@ class Connection final : public io::StreamHandler {
   MonotonicTime incomplete_since_;
   MonotonicTime progress_time_;
   MonotonicTime output_queued_since_;
+  MonotonicTime tailing_deadline_ = MonotonicTime::min();
   std::optional<MonotonicTime> metadata_time_;
   InputDelays input_delays_;
   ClientHints hints_;

@@ -82,6 +82,23 @@ TEST_F(TailingConsumers, ShareNoQueryThatPrecedesTheirFetch) {
   EXPECT_EQ(read_result(consumers[1]).high_watermark, 3);
 }
 
+TEST(SharedTailsTest, TailingConsumerMovesToAnotherLoopBeforeProducers) {
+  TestBroker broker;
+  std::deque<TestClient> producers;
+  while (producers.size() < 3) producers.emplace_back(broker).call_broker(make_produce(0, "a"));
+  TestClient consumer(broker);
+  // The first read of a topic cannot tell whether it leaves a backlog.
+  for (const std::int64_t offset : {0, 2}) {
+    consumer.send_request(make_fetch(offset), kVersion);
+    consumer.receive_response<FetchRequest>(kVersion);
+  }
+  broker.start_move(0.25);
+  broker.world.run_for(10ms);
+  for (TestClient& producer : producers) producer.call_broker(make_produce(0, "b"));
+  EXPECT_EQ(broker.server->get_statistics().connection_count, 1);
+  EXPECT_EQ(broker.server->get_statistics().appended_batch_count, 0);
+}
+
 TEST(SharedTailsTest, QueriesOfOneIterationShareOneRequest) {
   TestBroker broker;
   const GroupId group = get_partition(0);
