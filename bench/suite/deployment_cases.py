@@ -4,6 +4,7 @@ Every load has skewed keys and a checked history.
 """
 
 import statistics
+from dataclasses import replace
 
 from harness.faults.stock_load import StockLoad, list_latencies_ms, list_libraries
 from suite.cluster import TOPIC, Cluster
@@ -72,6 +73,9 @@ def measure_megabyte_records(experiment: Experiment) -> None:
 
 def measure_client_latency(experiment: Experiment) -> None:
     """Latency through each stock client library at 7,500 appends/s, without linger."""
+    # These nodes may use every CPU. The shard count is that of the other cases' nodes.
+    settings = {"shard_count": "1", **experiment.system.settings}
+    experiment = replace(experiment, system=replace(experiment.system, settings=settings))
     for library in list_libraries():
         with (start_namespace_cluster(experiment, 3) as cluster,
               StockLoad(cluster, library) as load):

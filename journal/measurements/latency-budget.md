@@ -70,3 +70,12 @@ One run of the cases `security`, `five-replicas` and `megabyte-records` on `4104
 Records of 1 MB took 6.4 ms at p50 and 14.2 ms at p99, and a closed loop reached 383 MB/s, which is 57% of the disk's bandwidth on three replicas.
 
 The worst gap is that of single records with TLS, 18 to 27%. In a profile on a loaded machine, libcrypto had 8% of the samples and vrlog's record layer about 2%; the check of the user's rights had 0.3%.
+With a warm cache, OpenSSL 3.0 seals a record of 60 or 230 bytes in 0.22 and 0.26 us, so the rest is cache misses in the two cipher contexts of each connection. They are opaque, and cannot be prefetched. **Nothing was changed.**
+
+The case `client-latency` ran only on a machine with a load average of 140, on tmpfs, once for 10 s. Its figures compare the libraries, and say nothing about vrlog's latency.
+
+| Library | Append p50; p99, ms | Consumer's p50; p99, ms |
+|---|---|---|
+| librdkafka 2.0.2 | 6.4; 45 | 8.1; 48 |
+| The current librdkafka | 7.5; 40 | 9.6; 45 |
+| The Java client of Kafka 4.4 | 7.1; 39 | 11.8; 54 |
