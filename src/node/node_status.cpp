@@ -58,19 +58,20 @@ nlohmann::json describe_disks(const std::vector<replica::VolumeStatus>& volumes)
 }
 
 void collect_shard_status(Shard& shard, Function<void(ShardStatus)> on_done) {
-  // At about 10 us each.
-  constexpr std::size_t kBatchSize = 64;
   const auto status = std::make_shared<ShardStatus>();
   scan_replicas(
-      shard, kBatchSize,
+      shard,
       [&shard, status](const replica::HostedReplica& replica, const replica::ReplicaSet& set) {
         status->is_voting = status->is_voting || replica.is_voting();
         status->replicas.push_back(describe_replica(replica, *shard.get_view().metadata));
         status->replicas.back()["data_directory"] = set.get_volume().get_path();
       },
       [&shard, status, on_done = std::move(on_done)](bool /*is_complete*/) mutable {
-        status->pending_work = find_pending_shard_work(shard, shard.get_options());
-        on_done(std::move(*status));
+        find_pending_shard_work(shard,
+                                [status, on_done = std::move(on_done)](std::string work) mutable {
+                                  status->pending_work = std::move(work);
+                                  on_done(std::move(*status));
+                                });
       });
 }
 
