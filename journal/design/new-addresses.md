@@ -92,3 +92,6 @@ of about 120. The first had more noise, up to 200 ms without any event, and libr
 
 Two stalls of that run miss the 200 ms. The 275 ms fit a request that crossed the close, which no server can exclude. A consumer of librdkafka 2.16 stalled for 768 ms when the primaries
 returned, which fits its back-off of 500 ms after a refused Fetch. Neither was traced.
+
+A second run of the changed build had the debug log and as much noise as the first column. The three producers without idempotence stalled for 146, 143 and 212; 120, 133 and 173; and
+143, 132 and 141 ms. No consumer exceeded 221 ms, and neither long stall recurred. `pod-roll` itself has no figures from an idle machine.
