@@ -104,6 +104,18 @@ void print_unhealthy_groups(const Json& status) {
   if (omitted_count > 0) fmt::print("... and {} more groups (see --json)\n", omitted_count);
 }
 
+void print_spare_space(const Json& status) {
+  std::vector<std::string> parts;
+  for (const char* unit : {"node", "rack"}) {
+    const Json shortfall = status.value(fmt::format("{}_loss_shortfall_bytes", unit), Json());
+    if (shortfall.is_null()) return;
+    parts.push_back(fmt::format("{} to rebuild the largest {}",
+                                shortfall == 0 ? "enough" : format_bytes(shortfall) + " too little",
+                                unit));
+  }
+  fmt::print("Space:   {}\n", fmt::join(parts, "; "));
+}
+
 }  // namespace
 
 void print_cluster_status(const Json& status) {
@@ -122,6 +134,7 @@ void print_cluster_status(const Json& status) {
                         ? "Control: nodes {control_nodes}; primary {control_primary}"
                         : "Control: nodes {control_nodes}; NO quorum, so this status may be stale")(
       status);
+  print_spare_space(status);
   if (const Json roll = status.value("roll", Json()); !roll.is_null() && roll.at("is_active"))
     fmt::print("{}\n", describe_roll(roll));
   print_transfers(status.at("nodes"));

@@ -69,20 +69,32 @@ struct VolumeReport {
   }
 };
 
+struct GroupTraffic {
+  GroupId group;
+  std::uint64_t rate = 0;
+
+  bool operator==(const GroupTraffic&) const = default;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("group", self.group);
+    field("rate", self.rate);
+  }
+};
+
 // The moving average of the bytes a second that clients append and fetch through one node. The sum
 // over all nodes is the traffic of a group's primary, also while that changes.
 struct TrafficReport {
   static constexpr std::size_t kMaxGroupCount = 32;
 
-  // Of the busiest groups.
-  std::map<GroupId, std::uint64_t> group_rates;
-  // Of all others together.
+  // A vector, because each copy of the view copies the reports of all nodes on the event loop.
+  std::vector<GroupTraffic> busiest_groups;
+  // Of all other groups together.
   std::uint64_t other_rate = 0;
 
   bool operator==(const TrafficReport&) const = default;
 
   static void visit_fields(auto& self, auto& field) {
-    field("group_rates", self.group_rates);
+    field("busiest_groups", self.busiest_groups);
     field("other_rate", self.other_rate);
   }
 };

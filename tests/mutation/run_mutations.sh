@@ -3,7 +3,7 @@
 # Applies each deliberate bug to a copy of the sources, and requires a simulator seed that fails with
 # it and passes without it. MAX_SEEDS bounds the search.
 # A patch with a line "Scenario: TEST [TARGET]" must fail that test instead. TARGET is vsr_test,
-# storage_test, kafka_test or scenarios_test, and defaults to the first.
+# storage_test, kafka_test, control_test or scenarios_test, and defaults to the first.
 set -euo pipefail
 
 jobs=${1:?usage: run_mutations.sh JOBS [PATCH...]}
@@ -40,7 +40,7 @@ rm -r "$copy/src/cli"
 cp -r "$root"/tests/{control_model,environment,scenarios,simulation} "$copy/tests"
 # With paths relative to the copy, ccache has the objects of the checkout's own build.
 export CCACHE_BASEDIR=$copy CCACHE_NOHASHDIR=1
-cp -r "$root"/tests/unit/{vsr,storage,kafka,*.h} "$copy/tests/unit"
+cp -r "$root"/tests/unit/{vsr,storage,kafka,control,*.h} "$copy/tests/unit"
 install -D -m 644 {"$root","$copy"}/tests/unit/partition/manual_host.h
 cmake -S "$copy" --preset release >/dev/null
 

@@ -90,12 +90,14 @@ void measure_traffic(const ClusterView& view, Layout& layout) {
     const NodeObservation& observation = view.get_observation(id);
     if (!observation.report.load) continue;
     const TrafficReport& report = observation.report.load->traffic;
-    for (const auto& [group, rate] : report.group_rates) rates[group] += static_cast<double>(rate);
+    for (const auto& [group, rate] : report.busiest_groups)
+      rates[group] += static_cast<double>(rate);
     if (report.other_rate == 0) continue;
     std::vector<GroupId> other_groups;
     std::ranges::copy_if(
         observation.led_groups, std::back_inserter(other_groups), [&](GroupId group) {
-          return group.topic >= kFirstUserTopic && !report.group_rates.contains(group);
+          return group.topic >= kFirstUserTopic &&
+                 std::ranges::count(report.busiest_groups, group, &GroupTraffic::group) == 0;
         });
     for (const GroupId group : other_groups) {
       rates[group] +=

@@ -27,8 +27,11 @@ control::TrafficReport TrafficAverage::make_report() const {
   std::ranges::nth_element(rates, rates.begin() + listed_count, std::greater{});
   control::TrafficReport report;
   for (const auto& [rate, group] : rates) {
-    (report.group_rates.size() < listed_count ? report.group_rates[group] : report.other_rate) +=
-        rate;
+    if (report.busiest_groups.size() < listed_count) {
+      report.busiest_groups.push_back({group, rate});
+    } else {
+      report.other_rate += rate;
+    }
   }
   return report;
 }

@@ -14,8 +14,10 @@ TEST(TrafficAverage, ListsTheBusiestGroupsAndSumsTheOthers) {
       average.add_bytes({kFirstUserTopic, index}, 2000ULL * index);
   }
   const control::TrafficReport report = average.make_report();
-  EXPECT_EQ(report.group_rates.size(), control::TrafficReport::kMaxGroupCount);
-  EXPECT_EQ(report.group_rates.at({kFirstUserTopic, 3}), 3000);
+  EXPECT_EQ(report.busiest_groups.size(), control::TrafficReport::kMaxGroupCount);
+  EXPECT_EQ(
+      std::ranges::count(report.busiest_groups, control::GroupTraffic{{kFirstUserTopic, 3}, 3000}),
+      1);
   EXPECT_EQ(report.other_rate, 1000 + 2000);
   average.start_sample(1h, 10s);
   EXPECT_EQ(average.make_report(), control::TrafficReport{});
