@@ -23,6 +23,8 @@ INITIAL_NODE_COUNT = 9
 PARTITION_COUNT = 240
 FINAL_USE = 0.8
 RECORD_SIZE = 4000
+# With its share of headers, parity and indexes.
+STORED_RECORD_SIZE = 4150
 # The busiest key has a twentieth of the records, and some partitions have no key.
 SKEWED_LOAD = {"keys": 800, "zipf": 0.7, "record_size": RECORD_SIZE, "producers": 4, "threads": 2}
 # The defaults suit disks that are a thousand times larger, and fill in weeks.
@@ -161,8 +163,7 @@ def measure_phase(experiment: Experiment, cluster: UnevenCluster, label: str, ra
         experiment.record_value(f"{label}: {name}", value, target)
 
 
-def measure_automatic_balance(experiment: Experiment) -> None:
-    """Skewed load fills nine uneven disks to four fifths, and then three nodes are added."""
+def run_phases(experiment: Experiment, cluster: UnevenCluster) -> None:
     def add_nodes() -> None:
         time.sleep(experiment.duration_s)
         cluster.node_ids = range(1, len(DISK_SIZES_MIB) + 1)
@@ -170,15 +171,20 @@ def measure_automatic_balance(experiment: Experiment) -> None:
         cluster.wait_until_balanced()
         time.sleep(experiment.duration_s)
 
+    cluster.run_admin("cluster", "alter", f"--config=auto.balance.delay.ms={DELAY_S}s")
+    fill_s = 12 * experiment.duration_s
+    fill_size = sum(FINAL_USE * total - used for used, total in cluster.read_disks().values())
+    # The duration is fixed, because an overloaded generator still sends its backlog after a stop.
+    rate = int(fill_size / 3 / STORED_RECORD_SIZE / (fill_s + experiment.warmup_s))
+    measure_phase(experiment, cluster, "filling", rate, lambda: time.sleep(fill_s))
+    measure_phase(experiment, cluster, "growth", rate // 20, add_nodes)
+
+
+def measure_automatic_balance(experiment: Experiment) -> None:
+    """Skewed load fills nine uneven disks to four fifths, and then three nodes are added."""
     experiment = replace(experiment,
                          system=replace(experiment.system, cluster_class=UnevenCluster))
     with experiment.start_cluster(PARTITION_COUNT, 2, INITIAL_NODE_COUNT,
                                   **NODE_SETTINGS) as cluster:
         assert isinstance(cluster, UnevenCluster)
-        cluster.run_admin("cluster", "alter", f"--config=auto.balance.delay.ms={DELAY_S}s")
-        fill_s = 12 * experiment.duration_s
-        record_count = FINAL_USE * sum(DISK_SIZES_MIB[:INITIAL_NODE_COUNT]) * MIB / 3 / RECORD_SIZE
-        rate = int(record_count / fill_s)
-        measure_phase(experiment, cluster, "filling", rate, lambda: poll_until(
-            lambda: cluster.read_mean_use() >= FINAL_USE, "the final use", timeout_s=2 * fill_s))
-        measure_phase(experiment, cluster, "growth", rate // 10, add_nodes)
+        run_phases(experiment, cluster)

@@ -62,6 +62,9 @@ class File {
   virtual Result<> set_size(std::uint64_t size) = 0;
   // Allocates the first size bytes. A reflink copy on XFS does not share them.
   virtual Result<> allocate_space(std::uint64_t size) { return set_size(size); }
+  // Frees the first size bytes, which then read as zeros. A crash can undo any part of that. It
+  // fails if the file has a second name, or if the file system has no holes.
+  virtual Result<> deallocate_prefix(std::uint64_t size) = 0;
   virtual Result<std::uint64_t> get_size() = 0;
   // Returns the first position at which a write needs disk space.
   virtual Result<std::uint64_t> find_first_hole() { return get_size(); }

@@ -78,6 +78,21 @@ bool FileSystem::reserve_size(const Inode& file, std::uint64_t size) {
   return true;
 }
 
+void FileSystem::deallocate_prefix(Inode& file, std::uint64_t size) {
+  file.write_at(0, std::vector<std::uint8_t>(size), false);
+  file.hole_size = std::max(file.hole_size, size);
+  has_holes_ = true;
+}
+
+std::uint64_t FileSystem::sum_hole_sizes() const {
+  if (!has_holes_) return 0;
+  std::uint64_t size = 0;
+  visit_tree(*root_, "", [&](const std::string&, const Inode& inode) {
+    size += std::min(inode.hole_size, inode.get_content().get_size());
+  });
+  return size;
+}
+
 io::DiskSpace FileSystem::get_space(std::string_view path) const {
   if (subtree_limit_ && path.starts_with(subtree_limit_->first)) {
     const auto& [directory, capacity_bytes] = *subtree_limit_;
@@ -88,7 +103,7 @@ io::DiskSpace FileSystem::get_space(std::string_view path) const {
     return {capacity_bytes, capacity_bytes - std::min(capacity_bytes, used_bytes)};
   }
   const auto& [prefix, limit] = reported_space_limit_;
-  return {capacity_bytes_, std::min(capacity_bytes_ - std::min(capacity_bytes_, used_bytes_),
+  return {capacity_bytes_, std::min(capacity_bytes_ - std::min(capacity_bytes_, get_used_bytes()),
                                     path.starts_with(prefix) ? limit : UINT64_MAX)};
 }
 

@@ -55,7 +55,7 @@ class FileSystem {
 
   // Growing a file fails with kNoSpace if the sum of all file sizes would exceed the capacity.
   void set_capacity(std::uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
-  std::uint64_t get_used_bytes() const { return used_bytes_; }
+  std::uint64_t get_used_bytes() const { return used_bytes_ - sum_hole_sizes(); }
   // The paths with this prefix report at most available_bytes, as if they were on another volume.
   void limit_reported_space(std::string prefix, std::uint64_t available_bytes) {
     reported_space_limit_ = {std::move(prefix), available_bytes};
@@ -82,17 +82,21 @@ class FileSystem {
   void release_inode(Inode& inode);
   // Accounts for a change of the size of file. Returns false if there is no space.
   bool reserve_size(const Inode& file, std::uint64_t size);
+  void deallocate_prefix(Inode& file, std::uint64_t size);
   void lose_power(PowerLossMode mode);
 
  private:
   Inode& get_inode(std::string_view path) const;
   io::FileIdentity generate_identity();
   void recount_used_bytes();
+  std::uint64_t sum_hole_sizes() const;
 
   Random& random_;
   std::shared_ptr<Inode> root_;
   std::uint64_t capacity_bytes_ = std::uint64_t{1} << 40U;
+  // Includes the holes.
   std::uint64_t used_bytes_ = 0;
+  bool has_holes_ = false;
   std::pair<std::string, std::uint64_t> reported_space_limit_{"", UINT64_MAX};
   std::optional<std::pair<std::string, std::uint64_t>> subtree_limit_;
 };

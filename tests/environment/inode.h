@@ -75,6 +75,8 @@ class Inode {
   bool is_linked = true;
   // Reads of these sectors fail until they are written.
   std::set<std::uint64_t> unreadable_sectors;
+  // The leading bytes that take no space. A write into them does not allocate them again.
+  std::uint64_t hole_size = 0;
 
  private:
   // Sets the file size to position if bytes is empty.

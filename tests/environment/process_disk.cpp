@@ -90,6 +90,13 @@ class ProcessDisk::OpenFile final : public io::File {
     return {};
   }
 
+  Result<> deallocate_prefix(std::uint64_t size) override {
+    check_writable();
+    TRY(disk_.begin_operation({Kind::kSetSize, path_, inode_->get_content().get_size()}));
+    disk_.file_system_.deallocate_prefix(*inode_, size);
+    return {};
+  }
+
   Result<std::uint64_t> get_size() override { return inode_->get_content().get_size(); }
   Result<io::FileIdentity> get_identity() override { return inode_->identity; }
   bool is_unlinked() const override { return !inode_->is_linked; }

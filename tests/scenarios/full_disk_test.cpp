@@ -46,39 +46,81 @@ TEST(FullDisks, TwoPurgeNoDeletedTopic) {
   EXPECT_TRUE(result || has_error(result, ErrorCode::kNotFound)) << result.error().message;
 }
 
-// Writes a single segment of 6 MiB, fills each disk up to min_available_bytes, and lowers
-// retention.bytes to each of limits. Returns whether an append succeeds afterward.
-bool can_append_after_lower_retention(const std::vector<std::int64_t>& limits) {
-  constexpr std::uint64_t kAvailableSize = 1 << 20;
-  FaultClusterOptions options = make_options();
-  options.node_options.storage.min_available_bytes = kAvailableSize + (256 << 10);
-  FaultCluster cluster(options);
-  for (std::uint32_t seed = 1; seed <= 96; ++seed)
-    cluster.append_value(1, make_filler(64 << 10, seed));
-  cluster.wait_until_recovered();
-  for (const int node : {1, 2, 3})
-    cluster.get_files(node).set_capacity(cluster.get_files(node).get_used_bytes() + kAvailableSize);
-  cluster.run_for(10s);
-  EXPECT_FALSE(cluster.try_append(1, "refused"));
-  for (const std::int64_t limit : limits) {
-    cluster.call_admin(1, "topic.alter",
-                       {{"name", "events"},
-                        {"config", {{"retention.bytes", std::to_string(limit)}}},
-                        {"force", true}});
-    cluster.run_for(60s);
+// Has a single segment of 6 MiB on disks that are full, with 1 MiB available.
+class SingleSegmentCluster : public FaultCluster {
+ public:
+  explicit SingleSegmentCluster(FormatVersion version = format::kSupportedVersions.max)
+      : FaultCluster(make_segment_options(version)) {
+    for (std::uint32_t seed = 1; seed <= 96; ++seed) append_value(1, make_filler(64 << 10, seed));
+    wait_until_recovered();
+    for (const int node : {1, 2, 3})
+      get_files(node).set_capacity(get_files(node).get_used_bytes() + kAvailableSize);
+    run_for(10s);
+    EXPECT_FALSE(try_append(1, "refused"));
   }
-  EXPECT_LT(cluster.read_values(1).size(), 40);
-  return cluster.try_append(1, "value").has_value();
-}
+
+  void lower_retention(std::int64_t size) {
+    call_admin(1, "topic.alter",
+               {{"name", "events"},
+                {"config", {{"retention.bytes", std::to_string(size)}}},
+                {"force", true}});
+    run_for(60s);
+    EXPECT_LT(read_values(1).size(), 90);
+  }
+
+ private:
+  static constexpr std::uint64_t kAvailableSize = 1 << 20;
+
+  static FaultClusterOptions make_segment_options(FormatVersion version) {
+    FaultClusterOptions options = make_options();
+    options.format_version = version;
+    options.node_options.storage.min_available_bytes = kAvailableSize + (256 << 10);
+    return options;
+  }
+};
 
 TEST(FullDisks, RetentionBelowHalfOfTheAvailableSpaceFreesASingleSegment) {
-  EXPECT_TRUE(can_append_after_lower_retention({128 << 10}));
-  EXPECT_TRUE(can_append_after_lower_retention({2 << 20, 128 << 10}));
+  SingleSegmentCluster cluster;
+  cluster.lower_retention(128 << 10);
+  EXPECT_TRUE(cluster.try_append(1, "value"));
 }
 
+// Bug 4920. The rest of the segment does not fit even beside the space of its prefix.
 TEST(FullDisks, RetentionAboveTheAvailableSpaceFreesASingleSegment) {
-  const bool can_append = can_append_after_lower_retention({2 << 20});
+  SingleSegmentCluster cluster;
+  const Values old_values = cluster.read_values(1);
+  cluster.lower_retention(4 << 20);
+  const Values values = cluster.read_values(1);
+  ASSERT_GE(values.size(), 63);
+  EXPECT_TRUE(std::equal(values.rbegin(), values.rend(), old_values.rbegin()));
+  // Without its index, a boot must find the retained blocks behind the hole.
+  cluster.power_off_nodes({1, 2, 3});
+  for (const int node : {1, 2, 3}) {
+    for (const std::string& path : cluster.get_files(node).list_files()) {
+      if (path.ends_with(".index")) cluster.get_files(node).remove_tree(path);
+    }
+  }
+  cluster.start_nodes({1, 2, 3});
+  EXPECT_TRUE(cluster.read_values(1) == values);
+  cluster.append_value(1, "value");
+  cluster.wait_for_status(1, {{"is_healthy", true}});
+  EXPECT_EQ(cluster.call_admin(1, "cluster.verify").at("is_consistent"), true);
+  // With room for the copy, a later trim replaces the file.
+  cluster.lower_retention(128 << 10);
+  for (const std::string& path : cluster.get_files(1).list_files()) {
+    if (path.ends_with(".segment")) {
+      EXPECT_LT(cluster.get_files(1).get_file_size(path), 1 << 20);
+    }
+  }
+}
+
+TEST(FullDisks, RetentionAboveTheAvailableSpaceFreesASegmentWithoutBlocks) {
+  SingleSegmentCluster cluster(get_first_version(Feature::kBlockLayout) - 1);
+  cluster.lower_retention(2 << 20);
+  const bool can_append = cluster.try_append(1, "value").has_value();
   expect_known_bug(4920, [&] { EXPECT_TRUE(can_append); });
+  cluster.lower_retention(128 << 10);
+  EXPECT_TRUE(cluster.try_append(1, "value"));
 }
 
 TEST(FullDisks, PartitionsWithUncommittedEntriesServeReadsAfterRestart) {

@@ -221,6 +221,16 @@ Result<> LinuxFile::allocate_space(std::uint64_t size) {
   return {};
 }
 
+Result<> LinuxFile::deallocate_prefix(std::uint64_t size) {
+  struct stat status{};
+  TRY(check_status(::fstat(descriptor_.get(), &status), "stat", path_));
+  if (status.st_nlink > 1)
+    return make_error(ErrorCode::kUnavailable, "path={} has another hard link", path_);
+  return check_status(::fallocate(descriptor_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0,
+                                  static_cast<off_t>(size)),
+                      "punch a hole in", path_);
+}
+
 Result<std::uint64_t> LinuxFile::get_size() {
   const off_t size = ::lseek(descriptor_.get(), 0, SEEK_END);
   if (size < 0) return make_system_error("get size of", path_);

@@ -17,6 +17,7 @@ class LinuxFile final : public File {
   void release_cache(std::uint64_t end_position) override;
   Result<> set_size(std::uint64_t size) override;
   Result<> allocate_space(std::uint64_t size) override;
+  Result<> deallocate_prefix(std::uint64_t size) override;
   Result<std::uint64_t> get_size() override;
   Result<std::uint64_t> find_first_hole() override;
   Result<FileIdentity> get_identity() override;

@@ -29,12 +29,28 @@ struct SegmentTrimmer::Trim {
     return {old_name.directory, old_name.group, start, old_name.layout};
   }
 
+  // Readers take the hole for damage among expired records. Only in kBlockLayout do they find the
+  // batches behind that without an index.
+  Result<> deallocate_prefix(io::Disk& disk, std::uint64_t prefix_size) const {
+    // A repair can have moved the blocks since prefix_size was measured.
+    const std::optional<LocatedBlock> block =
+        TRY(BlockScanner::open_file(disk, old_name)).read_block(prefix_size);
+    if (!block || block->header.start > start)
+      return make_error(ErrorCode::kUnavailable, "no expired prefix ends at {}", prefix_size);
+    return TRY(disk.open_file(old_name.get_data_path(), {.is_writable = true}))
+        ->deallocate_prefix(prefix_size - (prefix_size % io::kBlockSize));
+  }
+
+  // If the copy does not fit, this frees the prefix in place instead, and leaves copy null.
   Result<> open_copy(io::Disk& disk, std::uint64_t prefix_size) {
     const std::uint64_t size = TRY(TRY(disk.open_file(old_name.get_data_path(), {}))->get_size());
     // The other shards may be copying too.
     const std::uint64_t needed_size = 2 * (size - std::min(size, prefix_size));
-    if (TRY(disk.get_space(old_name.directory)).available_bytes < needed_size)
+    if (TRY(disk.get_space(old_name.directory)).available_bytes < needed_size) {
+      if (old_name.layout == kBlockLayout && prefix_size >= io::kBlockSize)
+        return deallocate_prefix(disk, prefix_size);
       return make_error(ErrorCode::kNoSpace, "fewer than {} bytes are available", needed_size);
+    }
     TRY(remove_tree(disk, old_name.get_copy_path()));
     copy =
         TRY(disk.open_file(old_name.get_copy_path(), {.is_writable = true, .should_create = true}));
@@ -110,7 +126,13 @@ void SegmentTrimmer::open_copy(std::uint64_t prefix_size) {
   if (!trim_->permit) return start_timer(kPermitDelay);
   parts_.maintenance_queue.submit_job(
       [trim = trim_, prefix_size](io::Disk& disk) { return trim->open_copy(disk, prefix_size); },
-      make_step([this] { copy_batches(); }));
+      make_step([this, prefix_size] {
+        if (trim_->copy) return copy_batches();
+        hit_probe<"segment.prefix_deallocated">();
+        log_info("event=segment_prefix_deallocated group={} start_offset={} size={}",
+                 trim_->old_name.group, trim_->start, prefix_size);
+        end_attempt(false);
+      }));
 }
 
 void SegmentTrimmer::copy_batches() {

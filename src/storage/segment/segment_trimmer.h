@@ -6,6 +6,7 @@ namespace vrlog::storage {
 
 // Frees the expired prefix of a log's first segment: it copies the retained batches to a new
 // segment that begins at the start, and deletes the old one. A shard copies one segment at a time.
+// On a disk without space for the copy, it punches a hole into the old one instead.
 //
 // Invariant: a boot removes a segment that the checkpoint does not list, so every checkpoint from
 // the one that starts a trim lists the new base offset.
