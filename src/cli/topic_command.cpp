@@ -50,6 +50,11 @@ Result<Json> promote_topic(AdminCall& call) {
   if (!response && response.error().code == ErrorCode::kInvalidArgument &&
       call.request.erase("force") > 0)
     response = call_once(call);
+  if (!response && response.error().code == ErrorCode::kTimeout &&
+      !call.arguments.is_enabled("--force")) {
+    response.error().message +=
+        "; a promotion waits for two comparisons of a following mirror, unless it has --force";
+  }
   return poll_until_complete(call, TRY(std::move(response)));
 }
 

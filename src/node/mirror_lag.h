@@ -21,6 +21,9 @@ struct MirrorLag {
   std::optional<WallTime> expiry_time;
   // That of the topic. The lag is obsolete once it has changed.
   std::uint64_t promotion_count = 0;
+  // A session of a mirror has a random ID, and starts a comparison after it has stored the last.
+  std::uint32_t session_id = 0;
+  std::uint64_t comparison_number = 0;
 };
 
 void store_mirror_lag(const MirrorLag& lag, nlohmann::json& progress);

@@ -183,8 +183,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
       alter_topic(shards_, *agent_, options_.control.record_deletion_delay, arguments,
                   std::move(is_client_connected), std::move(on_done));
     } else if (operation == "topic.promote") {
-      promote_topic(shards_, *agent_, arguments, std::move(is_client_connected),
-                    std::move(on_done));
+      promoter_.promote_topic(*agent_, arguments, std::move(is_client_connected),
+                              std::move(on_done));
     } else if (operation == "partition.undelete_records") {
       undelete_records(shards_, arguments, std::move(on_done));
     } else if (operation == "node.confirm_restore") {
@@ -615,6 +615,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   // Of shards_.
   std::vector<RequestExchange*> exchanges_;
   ConditionWaiter waiter_{shards_};
+  TopicPromoter promoter_{shards_};
   std::unique_ptr<io::DiskQueue> usage_queue_;
   DeletionConfirmer deletion_confirmer_{options_.node_id, all_shards_};
   LoadMeter load_;

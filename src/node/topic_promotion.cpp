@@ -8,9 +8,12 @@ namespace {
 
 using Json = nlohmann::json;
 
-// Returns kUnavailable if the refusal can end by itself, so that the command repeats its call.
-Result<> check_mirror_lag(const control::Topic& topic, const kafka::OffsetsResponse& progress,
-                          WallTime now) {
+constexpr Duration kPollInterval = 100ms;
+
+// Returns kUnavailable if the refusal can end by itself, so that the command repeats its call, and
+// false if a comparison may have begun before the call.
+Result<bool> check_mirror_lag(const control::Topic& topic, const kafka::OffsetsResponse& progress,
+                              WallTime now, TopicPromoter::FirstComparisons& first_comparisons) {
   const auto make_refusal = [&](bool is_transient, const std::string& reason) {
     return make_error(is_transient ? ErrorCode::kUnavailable : ErrorCode::kFailedPrecondition,
                       "promoting topic {:?} can lose records: {}. Stop the source's producers and "
@@ -23,6 +26,7 @@ Result<> check_mirror_lag(const control::Topic& topic, const kafka::OffsetsRespo
   bool is_source_growing = false;
   bool is_following = false;
   bool is_overdue = false;
+  bool is_recent = true;
   for (const auto& [partition, commit] : progress.offsets) {
     if (partition.topic != topic.id) continue;
     const std::optional<MirrorLag> lag =
@@ -32,6 +36,12 @@ Result<> check_mirror_lag(const control::Topic& topic, const kafka::OffsetsRespo
     is_source_growing |= lag->is_source_growing;
     is_following |= lag->expiry_time.has_value();
     is_overdue |= lag->expiry_time && *lag->expiry_time < now;
+    const auto first =
+        first_comparisons
+            .try_emplace({partition.partition, lag->session_id}, lag->comparison_number)
+            .first;
+    // The successor of the first one may have been running already.
+    is_recent &= !lag->expiry_time || lag->comparison_number >= first->second + 2;
   }
   const bool is_transient = is_following && !is_overdue;
   if (missing_count > 0) {
@@ -44,42 +54,58 @@ Result<> check_mirror_lag(const control::Topic& topic, const kafka::OffsetsRespo
                         "the source still got records at the mirror's last comparison, or the "
                         "mirror had just connected");
   }
-  if (!is_overdue) return {};
+  if (!is_overdue) return is_recent;
   return make_refusal(false, "the following mirror has stopped, or does not reach the source");
 }
 
 }  // namespace
 
-void promote_topic(const ShardSet& shards, control::Agent& agent, Json arguments,
-                   control::ClientCheck is_client_connected,
-                   control::Agent::AdminCallback on_done) {
-  Shard& shard = *shards.shards.front();
-  const std::shared_ptr<const control::ClusterMetadata> metadata = shard.get_view().metadata;
-  const control::Topic* topic = nullptr;
-  if (arguments.contains("name") && arguments.at("name").is_string())
-    topic = metadata->find_topic(arguments.at("name").get<std::string>());
-  const control::Topic* const coordinators = metadata->find_topic(kConsumerGroupTopic);
+void TopicPromoter::promote_topic(control::Agent& agent, Json arguments,
+                                  control::ClientCheck is_client_connected,
+                                  control::Agent::AdminCallback on_done) {
   const bool is_forced = arguments.contains("force") && arguments.at("force") == Json(true);
   // The control primary lacks this argument, and refuses any value that remains.
   if (arguments.contains("force") && arguments.at("force").is_boolean()) arguments.erase("force");
-  if (is_forced || topic == nullptr || coordinators == nullptr ||
-      topic->state.mirror_state != control::MirrorState::kTarget ||
-      arguments.value("is_poll", Json()) == Json(true)) {
-    return agent.call_admin_for_client("topic.promote", arguments, is_client_connected,
-                                       std::move(on_done));
-  }
-  auto on_progress = [&agent, &loop = shards.loop, metadata, topic, arguments, is_client_connected,
-                      on_done =
-                          std::move(on_done)](const kafka::OffsetsResponse& progress) mutable {
-    if (const Result<> result = check_mirror_lag(*topic, progress, loop.get_wall_time()); !result)
-      return on_done(tl::unexpected(result.error()));
-    agent.call_admin_for_client("topic.promote", arguments, is_client_connected,
-                                std::move(on_done));
+  const bool needs_check = !is_forced && arguments.contains("name") &&
+                           arguments.at("name").is_string() &&
+                           arguments.value("is_poll", Json()) != Json(true);
+  const auto call = calls_.insert(
+      calls_.end(),
+      Call{agent, std::move(arguments), std::move(is_client_connected), std::move(on_done)});
+  needs_check ? query_progress(call) : finish_call(call, {});
+}
+
+void TopicPromoter::query_progress(CallIterator call) {
+  Shard& shard = *shards_.shards.front();
+  const std::shared_ptr<const control::ClusterMetadata> metadata = shard.get_view().metadata;
+  const control::Topic* topic = metadata->find_topic(call->arguments.at("name").get<std::string>());
+  const control::Topic* const coordinators = metadata->find_topic(kConsumerGroupTopic);
+  if (topic == nullptr || coordinators == nullptr ||
+      topic->state.mirror_state != control::MirrorState::kTarget)
+    return finish_call(call, {});
+  auto on_progress = [this, call, metadata, topic](const kafka::OffsetsResponse& progress) {
+    const Result<bool> is_recent =
+        check_mirror_lag(*topic, progress, shards_.loop.get_wall_time(), call->first_comparisons);
+    if (!is_recent) return finish_call(call, tl::unexpected(is_recent.error()));
+    if (*is_recent) return finish_call(call, {});
+    if (!call->is_client_connected())
+      return finish_call(call, make_error(ErrorCode::kUnavailable, "the client has closed"));
+    if (!call->timer)
+      call->timer = shards_.loop.create_timer([this, call] { query_progress(call); });
+    call->timer->start_timer(kPollInterval);
   };
   kafka::send_query(
       shard.get_router(), metadata->formats.level,
       kafka::get_coordinator_partition(kMirrorProgressGroup, coordinators->partitions.size()), {},
-      kafka::OffsetsQuery{kMirrorProgressGroup}, std::move(on_progress));
+      kafka::OffsetsQuery{kMirrorProgressGroup}, lifetime_.guard_callback(std::move(on_progress)));
+}
+
+void TopicPromoter::finish_call(CallIterator call, const Result<>& verdict) {
+  Call finished = std::move(*call);
+  calls_.erase(call);
+  if (!verdict) return finished.on_done(tl::unexpected(verdict.error()));
+  finished.agent.call_admin_for_client("topic.promote", finished.arguments,
+                                       finished.is_client_connected, std::move(finished.on_done));
 }
 
 }  // namespace vrlog::node

@@ -396,7 +396,9 @@ node::MirrorLag ProgressTracker::measure_lag(const PartitionId& id, std::int64_t
                                              std::int64_t previous_source_end) const {
   node::MirrorLag lag{.record_count = std::max<std::int64_t>(source_ends_.at(id) - position, 0),
                       .is_source_growing = source_ends_.at(id) != previous_source_end,
-                      .promotion_count = context_.promotion_counts.at(id.topic).value_or(0)};
+                      .promotion_count = context_.promotion_counts.at(id.topic).value_or(0),
+                      .session_id = session_id_,
+                      .comparison_number = comparison_count_};
   if (context_.options.should_follow) {
     lag.is_source_growing |= std::chrono::steady_clock::now() < first_interval_end_time_;
     lag.expiry_time = std::chrono::floor<std::chrono::milliseconds>(
@@ -411,7 +413,9 @@ Result<> ProgressTracker::store_progress() {
   for (auto& [id, progress] : progress_)
     progress.followed_retention_keys = followed_retention_keys_.at(id.topic);
   // Repeating the unchanged commits keeps the group from expiring.
-  return context_.target.store_mirror_commits(kPositionGroup, encode_progress(progress_));
+  TRY(context_.target.store_mirror_commits(kPositionGroup, encode_progress(progress_)));
+  ++comparison_count_;
+  return {};
 }
 
 }  // namespace vrlog::cli

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <random>
+
 #include "cli/mirror/context.h"
 #include "cli/mirror/copy_progress.h"
 #include "cli/mirror/source_verifier.h"
@@ -75,6 +77,9 @@ class ProgressTracker {
   MirrorContext& context_;
   std::optional<SourceVerifier> verifier_;
   ProgressMap progress_;
+  const std::uint32_t session_id_ = std::random_device()();
+  // The number of stored comparisons.
+  std::uint64_t comparison_count_ = 0;
   std::map<PartitionId, PartitionRange> target_ranges_;
   OffsetMap source_starts_;
   OffsetMap source_ends_;

@@ -13,7 +13,6 @@ from harness.mirroring import (TOPIC, Follower, assert_refuses_producers, get_re
                                read_commit_metadata, read_commits, read_values, run_mirror)
 from harness.mock_kafka import MockLog
 from harness.releases.release_binaries import PREVIOUS_FORMAT, PREVIOUS_RELEASE
-from harness.symptoms import check_symptom
 
 pytestmark = pytest.mark.bug(1203)
 
@@ -96,7 +95,6 @@ def test_first_comparisons_of_a_following_mirror_permit_no_promotion(kafka, log,
 
 
 @pytest.mark.bug(1930)
-@pytest.mark.known_bug(1930)
 def test_comparison_before_the_last_append_permits_no_promotion(kafka, log, target):
     def list_offsets(request):
         with source_lock:
@@ -121,8 +119,9 @@ def test_comparison_before_the_last_append_permits_no_promotion(kafka, log, targ
             log.append_values([b"b"])
             result = target.run_admin("topic", "promote", TOPIC, "--timeout=2s",
                                       expected_status=None)
-    with check_symptom():
-        assert result.returncode == 1 and "--force" in result.stderr
+        wait_until(lambda: len(read_values(target)) == 2, "the copy")
+        target.run_admin("topic", "promote", TOPIC)
+    assert result.returncode == 1 and "--force" in result.stderr
 
 
 def test_unreachable_source_needs_force(source, target):

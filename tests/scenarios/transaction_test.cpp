@@ -1,0 +1,163 @@
+// Transactions on a compacted partition whose members miss markers, move and are cut off.
+#include <gmock/gmock.h>
+
+#include "fault_cluster.h"
+#include "kafka/protocol/transactions.h"
+#include "partition/record_batch.h"
+
+namespace vrlog::control {
+namespace {
+
+using testing::ElementsAre;
+
+// The coordinator of this ID is that of the consumer group "group".
+constexpr const char* kTransactionalId = "group";
+
+class ReplicatedTransaction : public testing::Test {
+ protected:
+  ReplicatedTransaction() {
+    cluster.find_coordinator();
+    const auto response =
+        repeat_request(protocol::InitProducerIdRequest{kTransactionalId, 600'000});
+    producer_ = {kTransactionalId, response.producer_id, response.producer_epoch};
+  }
+
+  static FaultClusterOptions make_options() {
+    FaultClusterOptions options{.node_count = 4,
+                                .topic_config = {{"cleanup.policy", "compact"},
+                                                 {"delete.retention.ms", 0},
+                                                 {"max.compaction.lag.ms", 1}}};
+    // A member that returns needs a state transfer.
+    options.node_options.entry_cache_size = 1024;
+    options.node_options.transfer_chunk_size = 512;
+    return options;
+  }
+
+  static protocol::KafkaError get_error(const auto& response) {
+    if constexpr (requires { response.topics; }) {
+      return kafka::get_first_partition(response).error;
+    } else {
+      return response.error;
+    }
+  }
+
+  // Uses one connection, as the fences require.
+  template <typename Request>
+  typename Request::Response repeat_request(const Request& request, int node = 4) {
+    kafka::TestConnection connection = cluster.connect_to(node);
+    typename Request::Response response;
+    const auto is_final = [&] {
+      connection.send_request(request, Request::kApi.max_version);
+      response = cluster.read_response<Request>(connection).value();
+      return !protocol::is_retriable(get_error(response));
+    };
+    cluster.wait_until(is_final, Request::kApi.name);
+    EXPECT_EQ(get_error(response), protocol::kNoError);
+    return response;
+  }
+
+  void write_record(const std::string& key, const std::string& value) {
+    repeat_request(protocol::AddPartitionsToTxnRequest{producer_, {{"events", {0}}}});
+    const partition::Record record{.key = key, .value = value};
+    const Buffer batch =
+        partition::build_batch({&record, 1}, {.producer_id = producer_.producer_id,
+                                              .producer_epoch = producer_.producer_epoch,
+                                              .base_sequence = sequence_++,
+                                              .attributes = storage::kTransactionalBit});
+    repeat_request(protocol::ProduceRequest{.transactional_id = kTransactionalId,
+                                            .topics = {{"events", {{0, batch}}}}});
+  }
+
+  protocol::EndTxnRequest make_end(bool is_commit) const { return {producer_, is_commit}; }
+
+  // Expects that compaction has removed every aborted record, and that no transaction is open.
+  Values read_compacted_values(int node) {
+    cluster.run_for(10s);
+    Values values;
+    for (std::int64_t offset = 0, end = 1; offset < end;) {
+      protocol::FetchRequest request = make_fetch(offset);
+      request.isolation_level = 1;
+      const auto result = cluster.retry_request(node, request, kFetchVersion);
+      end = result.high_watermark;
+      EXPECT_EQ(result.last_stable_offset, end);
+      EXPECT_THAT(result.aborted_transactions, testing::IsEmpty());
+      if (result.records.empty()) break;
+      for (Bytes rest = result.records; const auto batch = storage::take_batch(rest);) {
+        offset = batch->get_end_offset().value;
+        if (batch->is_marker()) continue;
+        EXPECT_TRUE(partition::for_each_record(batch->get_bytes(), [&](const auto& record) {
+          values.emplace_back(record.value.value());
+        }));
+      }
+    }
+    return values;
+  }
+
+  FaultCluster cluster{make_options()};
+
+ private:
+  protocol::TransactionRequest producer_;
+  std::int32_t sequence_ = 0;
+};
+
+TEST_F(ReplicatedTransaction, MemberThatMissedARemovedMarkerServesTheSameDecision) {
+  for (const bool is_commit : {false, true}) {
+    write_record("missed", is_commit ? "committed" : "aborted");
+    cluster.run_for(1s);
+    cluster.stop_nodes({1});
+    repeat_request(make_end(is_commit));
+    write_record("missed", make_filler(2000, 1));
+    repeat_request(make_end(false));
+    write_record("later", "value");
+    repeat_request(make_end(true));
+    const Values expected = is_commit ? Values{"committed", "value"} : Values{"value"};
+    ASSERT_EQ(read_compacted_values(2), expected);
+    cluster.start_nodes({1});
+    cluster.wait_until([&] { return cluster.find_replica(1).at("role") == "primary"; }, "a return");
+    EXPECT_EQ(read_compacted_values(1), expected);
+  }
+}
+
+TEST_F(ReplicatedTransaction, NewMemberEndsATransactionThatWasOpenDuringItsTransfer) {
+  write_record("key", "committed");
+  repeat_request(make_end(true));
+  write_record("key", "aborted");
+  cluster.move_partition({4, 2, 3});
+  cluster.wait_until([&] { return cluster.find_replica(4).at("role") == "primary"; }, "a handover");
+  repeat_request(make_end(false));
+  write_record("other", "last");
+  repeat_request(make_end(true));
+  for (const int node : {1, 2, 3, 4})
+    EXPECT_THAT(read_compacted_values(node), ElementsAre("committed", "last"));
+  EXPECT_EQ(cluster.call_admin(1, "cluster.verify").at("is_consistent"), true);
+}
+
+TEST_F(ReplicatedTransaction, DeposedCoordinatorDecidesNothing) {
+  write_record("key", "committed");
+  const int deposed_node = cluster.find_coordinator();
+  NodeIds other_nodes{1, 2, 3, 4};
+  std::erase(other_nodes, deposed_node);
+  cluster.cut_links({deposed_node}, other_nodes);
+  const auto expect_unknown_outcome = [&](bool is_commit) {
+    const auto response = cluster.try_request(deposed_node, make_end(is_commit));
+    EXPECT_TRUE(!response || protocol::is_retriable(response->error));
+  };
+  expect_unknown_outcome(false);
+  repeat_request(make_end(true), other_nodes.front());
+  expect_unknown_outcome(true);
+  cluster.heal_links();
+  cluster.wait_until_recovered();
+  EXPECT_THAT(read_compacted_values(deposed_node), ElementsAre("committed"));
+}
+
+TEST_F(ReplicatedTransaction, MarkerDoesNotReachARecreatedTopic) {
+  write_record("key", "deleted");
+  cluster.call_admin(1, "topic.delete", {{"name", "events"}});
+  cluster.create_topic("events", {{1, 2, 3}});
+  repeat_request(make_end(true));
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.append_value(1, "first"), 0);
+}
+
+}  // namespace
+}  // namespace vrlog::control
