@@ -7,7 +7,6 @@ from kafka.protocol.types import Array, Int16, Int32, String
 from harness.commands import wait_until
 from harness.faults import network
 from harness.faults.node_client import define_request
-from harness.scenarios.formats import revert_to_format
 
 pytestmark = pytest.mark.bug(426)
 
@@ -17,8 +16,8 @@ OffsetDeleteRequest = define_request(
 
 
 def test_offset_delete_gets_unsupported_version(start_fault_cluster, connect_client):
-    cluster = start_fault_cluster(3, 1, has_private_network=True, failure_timeout="10s")
-    revert_to_format(cluster, 5)
+    cluster = start_fault_cluster(3, 1, has_private_network=True, failure_timeout="10s",
+                                  format_version=5)
     control_primary = cluster.query_admin("cluster", "status")["control_primary"]
     entry_node, coordinator = set(cluster.node_ids) - {control_primary}
     client = connect_client(cluster, entry_node)
