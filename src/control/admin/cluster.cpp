@@ -1,3 +1,4 @@
+#include "control/admin/balance_status.h"
 #include "control/admin/capacity_status.h"
 #include "control/admin/handlers.h"
 #include "control/policy/formats.h"
@@ -72,6 +73,19 @@ void add_sealed_partitions(const ClusterMetadata& metadata, std::vector<std::str
   warnings.push_back(fmt::format("{} partitions are sealed and refuse appends, such as {}/{}",
                                  groups.size(), metadata.find_topic(groups[0].topic)->name,
                                  groups[0].partition));
+}
+
+// They block no restart, because no wait restores such records.
+void add_lost_records(const ClusterView& view, Json& status) {
+  std::size_t group_count = 0;
+  view.get_metadata().for_each_group([&](GroupId group, const Assignment& /*assignment*/) {
+    const GroupObservation* report = view.find_serving_report(group);
+    if (report == nullptr || !report->first_lost_offset || !is_in_service(view, group)) return;
+    if (++group_count > kMaxListedNodeCount) return;
+    status["warnings"].push_back(fmt::format("no member of {} can read its records at offset={}",
+                                             view.format_group(group), *report->first_lost_offset));
+  });
+  status["unreadable_group_count"] = group_count;
 }
 
 bool has_needed_replica(const ClusterView& view, NodeId node) {
@@ -239,6 +253,7 @@ Json make_partition_json(const ClusterView& view, GroupId group) {
   json["target_nodes"] = assignment.target_nodes;
   json["membership_epoch"] = assignment.membership.epoch;
   json["stored_bytes"] = view.get_stored_size(group);
+  json["is_pinned"] = assignment.is_pinned;
   json["is_sealed"] = assignment.is_sealed;
   json["health"] = kHealthNames.at(static_cast<std::size_t>(health.health));
   json["reason"] = health.reason;
@@ -281,14 +296,18 @@ Result<Json> get_cluster_status(ClusterView& view, const Arguments& arguments) {
               {"format_floor", metadata.formats.floor},
               {"topic_count", topic_count},
               {"builds", make_builds_json(view)},
-              {"warnings", list_warnings(view)}};
+              {"warnings", list_warnings(view)},
+              {"hints", list_balance_hints(view)}};
   std::vector<std::string> blockers;
   if (!has_quorum) blockers.emplace_back("the control group has no quorum");
   add_node_status(view, status, blockers);
   add_group_status(view, max_groups, status, blockers);
   add_capacity_status(view, status);
+  add_lost_records(view, status);
   status["is_healthy"] = has_quorum && status["live_node_count"] == status["node_count"] &&
-                         status["impaired_node_count"] == 0 && status["unhealthy_group_count"] == 0;
+                         status["impaired_node_count"] == 0 &&
+                         status["unhealthy_group_count"] == 0 &&
+                         status["unreadable_group_count"] == 0;
   status["is_restart_safe"] = blockers.empty();
   status["restart_blockers"] = blockers;
   return status;
