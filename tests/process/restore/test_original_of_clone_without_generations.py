@@ -1,5 +1,6 @@
 """A node that has lost its *.frame files forms no majority with the original of a cloned disk."""
 
+import operator
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
@@ -84,14 +85,25 @@ def test_member_of_five_learns_of_the_clone_from_its_peers(start_fault_cluster, 
 
         wait_until(has_log, f"the log on {node_id=}")
 
+    def read_generations():
+        return [(cluster.get_data_directory(node_id) / "peer-generations.frame").read_bytes()
+                for node_id in (2, 3, 4)]
+
     # Without the control group, the clone cannot register. Node 5 never hears it.
     cluster.run_dev("kill", 1, 5, 6)
     with clone_node_1(cluster) as clone:
         # Peers connect only to the registered address.
         shutil.copy(cluster.get_node_directory(1) / "node.toml", clone.get_node_directory(1))
         offset = append_values(cluster, 2, [b"first"])
+        old_generations = read_generations()
         clone.start_node(1)
         wait_until_in_view(1)
+        # The clone needs all three peers for its proof, and each first stores its generation.
+        wait_until(lambda: all(map(operator.ne, read_generations(), old_generations)),
+                   "the clone's generation on nodes 2 to 4")
+        offset = append_values(cluster, 2, [b"after the proof"])
+        for node_id in (3, 4, 1):
+            wait_until_in_view(node_id)
         with kill_nodes(cluster, [3]):
             offset = append_values(cluster, 2, [b"second"])
             clone.run_dev("kill", 1)
