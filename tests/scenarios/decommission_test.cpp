@@ -43,6 +43,9 @@ class UnreportedMember : public testing::Test {
 };
 
 TEST_F(UnreportedMember, IsNotRetiredWhileItsNodeHoldsTheReplica) {
+  // Otherwise node 2 would soon hand over to a member that reports the epoch.
+  cluster.get_node(2).options.control.session_timeout = 1min;
+  cluster.get_node(2).start_process();
   start_move({2, 3, 4}, {2, 3, 5});
   cluster.set_partitioned(1, 2, true);
   check_decommission_waits({2, 3, 4});
