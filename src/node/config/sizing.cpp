@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <bit>
 #include <filesystem>
 
 #include "io/linux/process_limits.h"
@@ -23,6 +24,17 @@ constexpr std::uint64_t kDiskSizePerFixedByte = 25;
 constexpr std::uint64_t kDescriptorsPerStore = 1024;
 // The smallest cluster that tolerates a failure.
 constexpr std::size_t kSharingNodeCount = 3;
+// A larger WAL gains little, and lengthens the boot after a crash.
+constexpr std::uint64_t kMaxChosenWalSize = std::uint64_t{512} << 20U;
+// A boot holds the entries of all WALs in memory.
+constexpr std::uint64_t kMemoryPerWalByte = 24;
+
+// A node whose peers run on the same machine counts only cores that were set aside for it.
+bool should_stay_small(const NodeConfig& config, const MachineResources& resources) {
+  return config.profile == Profile::kSmall ||
+         (is_loopback_host(config.options.peer_advertised_address.host) &&
+          resources.core_count * kSharingNodeCount > resources.machine_core_count);
+}
 
 // The directory may not exist yet.
 std::uint64_t measure_disk_size(std::filesystem::path path, bool is_new_node) {
@@ -40,12 +52,15 @@ std::uint64_t measure_disk_size(std::filesystem::path path, bool is_new_node) {
 MachineResources measure_resources(const NodeOptions& options, bool is_new_node) {
   rlimit descriptors{};
   ::getrlimit(RLIMIT_NOFILE, &descriptors);
+  rlimit file_size{};
+  ::getrlimit(RLIMIT_FSIZE, &file_size);
   MachineResources resources{
       .core_count = io::count_usable_cores(),
       .machine_core_count = static_cast<std::size_t>(::sysconf(_SC_NPROCESSORS_ONLN)),
       .memory_size = io::measure_usable_memory(),
       .disk_size = UINT64_MAX,
-      .descriptor_limit = descriptors.rlim_max};
+      .descriptor_limit = descriptors.rlim_max,
+      .file_size_limit = file_size.rlim_max};
   for (const std::string& path : options.list_data_directories()) {
     if (std::ranges::count(options.hung_directories, path) > 0) continue;
     resources.disk_size = std::min(resources.disk_size, measure_disk_size(path, is_new_node));
@@ -55,16 +70,24 @@ MachineResources measure_resources(const NodeOptions& options, bool is_new_node)
 
 std::uint32_t choose_shard_count(const NodeConfig& config, const MachineResources& resources) {
   const NodeOptions& options = config.options;
-  // Its peers run on the same machine, so the node counts only cores that were set aside for it.
-  const bool shares_cores = is_loopback_host(options.peer_advertised_address.host) &&
-                            resources.core_count * kSharingNodeCount > resources.machine_core_count;
-  if (config.profile == Profile::kSmall || shares_cores) return 1;
+  if (should_stay_small(config, resources)) return 1;
   const std::uint64_t fixed_size = options.storage.wal_size + options.storage.reserve_file_size;
   const std::uint64_t count = std::min<std::uint64_t>(
       {resources.core_count / kCoresPerShard, resources.memory_size / kMemoryPerShard,
        resources.disk_size / kDiskSizePerFixedByte / fixed_size,
        resources.descriptor_limit / kDescriptorsPerStore / options.list_data_directories().size()});
   return static_cast<std::uint32_t>(std::clamp<std::uint64_t>(count, 1, kMaxChosenShardCount));
+}
+
+std::uint64_t choose_wal_size(const NodeConfig& config, const MachineResources& resources) {
+  const std::uint64_t default_size = config.options.storage.wal_size;
+  if (should_stay_small(config, resources)) return default_size;
+  const std::uint64_t wal_count = config.shard_count * config.options.list_data_directories().size();
+  const std::uint64_t size =
+      std::min({kMaxChosenWalSize, resources.memory_size / kMemoryPerWalByte / wal_count,
+                resources.disk_size / (2 * kDiskSizePerFixedByte) / config.shard_count,
+                resources.file_size_limit});
+  return std::max(std::bit_floor(size), default_size);
 }
 
 void fit_memory(NodeConfig& config, std::uint64_t memory_size) {

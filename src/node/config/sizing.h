@@ -17,12 +17,16 @@ struct MachineResources {
   // capacity, so that the node's own records change no recommendation.
   std::uint64_t disk_size = 0;
   std::uint64_t descriptor_limit = 0;
+  std::uint64_t file_size_limit = UINT64_MAX;
 };
 
 MachineResources measure_resources(const NodeOptions& options, bool is_new_node);
 
 // Returns the shard_count that a new node with config would get, unless config sets one.
 std::uint32_t choose_shard_count(const NodeConfig& config, const MachineResources& resources);
+
+// Returns the wal_size of a new node, unless config sets one. config.shard_count must be final.
+std::uint64_t choose_wal_size(const NodeConfig& config, const MachineResources& resources);
 
 // Limits the frontends, and lowers the buffers and caches that config does not set, so that they
 // fit in memory_size. config.shard_count must be final.

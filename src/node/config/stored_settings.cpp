@@ -64,6 +64,8 @@ Result<> apply_directory_settings(NodeConfig& config) {
   config.options.recommended_shard_count = choose_shard_count(config, resources);
   if (is_new && !config.origins.contains("shard_count"))
     config.shard_count = config.options.recommended_shard_count;
+  if (is_new && !config.origins.contains("wal_size"))
+    config.options.storage.wal_size = choose_wal_size(config, resources);
   fit_memory(config, resources.memory_size);
   return {};
 }

@@ -48,6 +48,28 @@ TEST_F(Sizing, SmallProfileHasOneShard) {
   EXPECT_EQ(choose_shard_count(config, resources), 1);
 }
 
+TEST_F(Sizing, ScarcestResourceLimitsTheWalSize) {
+  const auto choose_size_in_mib = [&](auto MachineResources::* field, std::uint64_t value) {
+    MachineResources changed = resources;
+    changed.*field = value;
+    return choose_wal_size(config, changed) / kMebibyte;
+  };
+  config.shard_count = 1;
+  EXPECT_EQ(choose_wal_size(config, resources), 512 * kMebibyte);
+  EXPECT_EQ(choose_size_in_mib(&MachineResources::memory_size, 7 * kGibibyte), 256);
+  EXPECT_EQ(choose_size_in_mib(&MachineResources::memory_size, 4 * kGibibyte), 128);
+  EXPECT_EQ(choose_size_in_mib(&MachineResources::memory_size, kGibibyte), 128);
+  EXPECT_EQ(choose_size_in_mib(&MachineResources::disk_size, 20 * kGibibyte), 256);
+  EXPECT_EQ(choose_size_in_mib(&MachineResources::file_size_limit, 200 * kMebibyte), 128);
+  config.shard_count = 8;
+  EXPECT_EQ(choose_size_in_mib(&MachineResources::memory_size, 64 * kGibibyte), 256);
+}
+
+TEST_F(Sizing, NodeThatSharesItsMachineKeepsTheDefaultWalSize) {
+  config.options.peer_advertised_address.host = "127.0.0.1";
+  EXPECT_EQ(choose_wal_size(config, resources), 128 * kMebibyte);
+}
+
 TEST_F(Sizing, AmpleMemoryChangesNoBufferAndBoundsTheFrontends) {
   fit_memory(config, 2 * kGibibyte);
   EXPECT_EQ(config.options.kafka.output_budget, 128 * kMebibyte);
