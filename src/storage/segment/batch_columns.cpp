@@ -10,25 +10,36 @@ void ColumnContext::advance_past(BatchView batch) {
 }
 
 [[gnu::flatten]] void ColumnEncoder::add_batch(BatchView batch) {
+  constexpr std::size_t kMinReferencedSize = std::size_t{8} << 10U;
   const compact::Payload payload = compact::split_records(batch);
+  const bool is_referenced = payload.value.size() >= kMinReferencedSize &&
+                             payload.value.size() == payload.get_size() &&
+                             columns_[kPayloadColumn].empty();
+  if (is_referenced) {
+    large_payloads_.push_back(payload.value);
+  } else if (columns_[kPayloadColumn].empty()) {
+    columns_[kPayloadColumn].reserve(expected_size_);
+  }
+  const std::size_t copied_size = is_referenced ? 0 : payload.get_size();
   std::array<VarintWriter, kColumnCount> writers;
   for (std::size_t index = 0; index < kColumnCount; ++index) {
-    writers[index].position = columns_[index].extend(
-        index == kPayloadColumn ? payload.get_size() : kMaxCompactHeaderSize);
+    writers[index].position =
+        columns_[index].extend(index == kPayloadColumn ? copied_size : kMaxCompactHeaderSize);
   }
   compact::write_header([&](Column column) -> VarintWriter& { return writers[column]; }, batch,
                         payload, context_);
-  compact::write_payload(writers[kPayloadColumn], payload);
+  if (!is_referenced) compact::write_payload(writers[kPayloadColumn], payload);
   for (std::size_t index = 0; index < kColumnCount; ++index) {
     columns_[index].truncate(writers[index].position - columns_[index].data());
   }
   context_.advance_past(batch);
 }
 
-Columns ColumnEncoder::get_columns() const {
-  Columns columns;
-  std::ranges::copy(columns_, columns.begin());
-  return columns;
+std::vector<Bytes> ColumnEncoder::list_parts(Column column) const {
+  std::vector<Bytes> parts;
+  if (column == kPayloadColumn) parts = large_payloads_;
+  if (!columns_[column].empty()) parts.emplace_back(columns_[column]);
+  return parts;
 }
 
 [[gnu::flatten]] std::optional<ExpandedColumns> expand_columns(BufferBuilder& output,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <vector>
 
 #include "storage/segment/compact_fields.h"
 
@@ -27,16 +28,18 @@ struct ColumnContext : CompactContext {
 
 class ColumnEncoder {
  public:
-  explicit ColumnEncoder(std::size_t expected_size) {
-    columns_[kPayloadColumn].reserve(expected_size);
-  }
+  explicit ColumnEncoder(std::size_t expected_size) : expected_size_(expected_size) {}
 
-  // batch must have magic 2 and a valid CRC.
+  // batch must have magic 2 and a valid CRC, and must outlive the encoder.
   void add_batch(BatchView batch);
-  Columns get_columns() const;
+  // Returns the parts of column. Those of large payloads refer to their batches.
+  std::vector<Bytes> list_parts(Column column) const;
   std::uint32_t get_digest() const { return context_.digest; }
 
  private:
+  std::size_t expected_size_;
+  // The payloads that precede those in columns_.
+  std::vector<Bytes> large_payloads_;
   std::array<BufferBuilder, kColumnCount> columns_;
   ColumnContext context_;
 };

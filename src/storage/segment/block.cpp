@@ -21,6 +21,8 @@ constexpr std::size_t kMinCompressedColumnSize = 64;
 constexpr std::size_t kSampleSize = std::size_t{4} << 10U;
 constexpr std::size_t kMaxCompressedSampleSize = kSampleSize * 4 / 5;
 constexpr std::size_t kMinSampledColumnSize = 16 * kSampleSize;
+// Smaller payloads come from a slow log, and say little about their successors.
+constexpr std::size_t kMinBackoffSize = 8 * kSampleSize;
 
 enum BlockFlag : std::uint8_t {
   // Always set, so that the flags differ from the byte that escapes a marker.
@@ -76,26 +78,61 @@ SharedBytes allocate_workspace(std::size_t size) {
   return align_bytes(allocate_bytes(size + kAlignment), kAlignment);
 }
 
+std::size_t sum_sizes(std::span<const Bytes> parts) {
+  std::size_t size = 0;
+  for (const Bytes part : parts) size += part.size();
+  return size;
+}
+
+// Returns size bytes from position of the concatenation of parts. Unless one part has them all, they
+// are copied to memory.
+Bytes read_range(std::span<const Bytes> parts, std::size_t position, std::size_t size,
+                 BufferBuilder& memory) {
+  for (Bytes part : parts) {
+    const std::size_t skipped_size = std::min(position, part.size());
+    position -= skipped_size;
+    part = part.subspan(skipped_size, std::min(part.size() - skipped_size, size - memory.size()));
+    if (part.size() == size) return part;
+    if (!part.empty()) memory.reserve(size);
+    memory.append(part);
+  }
+  return memory;
+}
+
 class Compressor {
  public:
-  // Appends a zstd frame of column if that saves a sixteenth, and otherwise column itself. Returns
-  // whether it has deferred the compression.
-  bool append_column(BufferBuilder& output, Bytes column, bool should_defer) {
-    const bool is_compressible = is_worth_compressing(column);
-    const Bytes stored = is_compressible && !should_defer ? compress_bytes(column) : column;
-    VarintWriter writer{output.extend((2 * kMaxVarintSize) + stored.size())};
-    writer.write_varint(column.size());
-    writer.write_varint(stored.size());
-    writer.write_bytes(stored);
+  // Appends a zstd frame of the column that parts form if that saves a sixteenth, and otherwise the
+  // column itself. Returns whether it has deferred the compression.
+  bool append_column(BufferBuilder& output, std::span<const Bytes> parts,
+                     const BlockOptions& options) {
+    const std::size_t size = sum_sizes(parts);
+    const bool is_skipped = options.backoff != nullptr && options.backoff->skip_payloads(size);
+    const bool is_compressible = !is_skipped && is_worth_compressing(parts);
+    Bytes frame;
+    BufferBuilder column;
+    if (is_compressible && !options.is_deferred) {
+      frame = compress_bytes(read_range(parts, 0, size, column));
+      parts = {&frame, 1};
+    }
+    const std::size_t stored_size = sum_sizes(parts);
+    VarintWriter writer{output.extend((2 * kMaxVarintSize) + stored_size)};
+    writer.write_varint(size);
+    writer.write_varint(stored_size);
+    for (const Bytes part : parts) writer.write_bytes(part);
     output.truncate(writer.position - output.data());
-    return is_compressible && should_defer;
+    const bool is_deferred = is_compressible && options.is_deferred;
+    if (options.backoff != nullptr && !is_skipped)
+      options.backoff->record_attempt(size, is_deferred || stored_size < size);
+    return is_deferred;
   }
 
  private:
-  bool is_worth_compressing(Bytes column) {
-    if (column.size() < kMinSampledColumnSize) return column.size() >= kMinCompressedColumnSize;
+  bool is_worth_compressing(std::span<const Bytes> parts) {
+    const std::size_t size = sum_sizes(parts);
+    if (size < kMinSampledColumnSize) return size >= kMinCompressedColumnSize;
     return std::ranges::any_of(std::array{1, 3, 5}, [&](std::size_t sixths) {
-      const Bytes sample = column.subspan(column.size() * sixths / 6, kSampleSize);
+      BufferBuilder memory;
+      const Bytes sample = read_range(parts, size * sixths / 6, kSampleSize, memory);
       return compress_bytes(sample).size() <= kMaxCompressedSampleSize;
     });
   }
@@ -143,11 +180,10 @@ void append_block(BufferBuilder& output, const ColumnEncoder& encoder, const Blo
   const std::size_t start = output.size();
   output.extend(kBlockHeaderSize);
   Compressor compressor;
-  const Columns columns = encoder.get_columns();
-  for (const Bytes column : std::span(columns).first(kPayloadColumn))
-    compressor.append_column(output, column, false);
+  for (std::uint8_t column = 0; column < kPayloadColumn; ++column)
+    compressor.append_column(output, encoder.list_parts(Column{column}), {});
   const bool is_deferred =
-      compressor.append_column(output, columns[kPayloadColumn], options.is_deferred);
+      compressor.append_column(output, encoder.list_parts(kPayloadColumn), options);
   const std::optional<Buffer> escaped = replace_pattern(
       Bytes(output).subspan(start + kBlockHeaderSize), kBlockMarker, kEscapedMarker);
   if (escaped) {
@@ -185,6 +221,21 @@ Bytes read_column(VarintReader& reader, ZSTD_DCtx* context, BufferBuilder& memor
 
 }  // namespace
 
+bool CompressionBackoff::skip_payloads(std::size_t size) {
+  if (size < kMinBackoffSize || size > remaining_size_) return false;
+  remaining_size_ -= size;
+  return true;
+}
+
+void CompressionBackoff::record_attempt(std::size_t size, bool has_shrunk) {
+  if (has_shrunk) {
+    *this = {};
+  } else if (size >= kMinBackoffSize) {
+    remaining_size_ = failed_size_;
+    failed_size_ = std::min((2 * failed_size_) + size, kMaxSkippedSize);
+  }
+}
+
 Buffer compress_batches(std::span<const Buffer> pieces, GroupId group,
                         const BlockOptions& options) {
   std::size_t remaining_size = 0;
@@ -192,13 +243,15 @@ Buffer compress_batches(std::span<const Buffer> pieces, GroupId group,
   BufferBuilder output(remaining_size + (remaining_size / 16) + kSampleSize);
   std::optional<ColumnEncoder> encoder;
   BlockHeader header;
+  BlockOptions unpadded_options = options;
+  unpadded_options.padded_size = 0;
   std::size_t target_size = 0;
   for (Bytes rest : pieces) {
     while (!rest.empty()) {
       const BatchView batch(rest);
       if (!encoder || header.restored_size >= target_size ||
           header.restored_size + batch.get_size() > kMaxRestoredSize) {
-        if (encoder) append_block(output, *encoder, header, group, {options.is_deferred});
+        if (encoder) append_block(output, *encoder, header, group, unpadded_options);
         // Equal blocks leave no remainder that would compress badly by itself.
         const std::size_t block_count = (remaining_size + kMaxRestoredSize - 1) / kMaxRestoredSize;
         target_size = remaining_size / block_count;

@@ -27,11 +27,28 @@ struct BlockHeader {
   bool is_deferred = false;
 };
 
+// Skips the compression of a log's payloads while they do not shrink. The skipped size doubles with
+// each failed attempt. See journal/design/batched-appends.md.
+class CompressionBackoff {
+ public:
+  static constexpr std::size_t kMaxSkippedSize = std::size_t{4} << 20U;
+
+  // Returns whether the payloads of the next block, of size bytes, are stored plain.
+  bool skip_payloads(std::size_t size);
+  void record_attempt(std::size_t size, bool has_shrunk);
+
+ private:
+  std::size_t failed_size_ = 0;
+  std::size_t remaining_size_ = 0;
+};
+
 struct BlockOptions {
   // Saves most of the CPU time, and leaves the payloads to a later rewrite.
   bool is_deferred = false;
   // The last block is padded if that makes the total exactly this size.
   std::size_t padded_size = 0;
+  // That of the log, or null.
+  CompressionBackoff* backoff = nullptr;
 };
 
 // Returns the batches of pieces as blocks. They must be consecutive and have valid CRCs.

@@ -134,6 +134,19 @@ Result<> SegmentLog::append_batches(Bytes batches, SegmentLayout layout,
   return {};
 }
 
+Result<> SegmentLog::append_entry_batches(const Buffer& batches, SegmentLayout layout) {
+  if (!TailBuffer::should_share(batches) ||
+      BatchView(batches).get_base_offset() < retention_.get_committed_start()) {
+    return append_batches(batches, layout);
+  }
+  TRY(prepare_append(BatchView(batches).get_base_offset()));
+  for (Bytes rest = batches; !rest.empty();) table_.add_batch(*take_batch(rest), layout);
+  tail_.share_batches(batches, table_.get_last_base_offset());
+  cache_.get_read_scheduler().record_append();
+  writer_.schedule_write();
+  return {};
+}
+
 Result<> SegmentLog::append_blocks(Buffer blocks, std::uint64_t max_segment_size) {
   CHECK(can_append_blocks(), "group={}", table_.get_group());
   const std::vector<BlockHeader> headers = list_blocks(blocks);

@@ -47,6 +47,8 @@ class SegmentLog {
   // A batch that would take a segment above max_segment_size starts a new one.
   Result<> append_batches(Bytes batches, SegmentLayout layout,
                           std::uint64_t max_segment_size = UINT64_MAX);
+  // The same for the batches of one entry, whose memory the log may keep.
+  Result<> append_entry_batches(const Buffer& batches, SegmentLayout layout);
   // The same for blocks, which passed check_block_sequence, and start at or above the start. They
   // are stored unchanged, and can be read once they are written.
   Result<> append_blocks(Buffer blocks, std::uint64_t max_segment_size);

@@ -70,9 +70,11 @@ Result<> SegmentWriter::Job::write_pieces(io::File& file) {
     segment->end = end;
     return {};
   }
-  const Buffer blocks = has_blocks ? concatenate_buffers(batches.pieces)
-                                   : compress_batches(batches.pieces, name.group,
-                                                      {.is_deferred = defers_compression});
+  const Buffer blocks =
+      has_blocks
+          ? concatenate_buffers(batches.pieces)
+          : compress_batches(batches.pieces, name.group,
+                             {.is_deferred = defers_compression, .backoff = &segment->backoff});
   compression_permit.reset();
   TRY(append_bytes(file, blocks));
   segment->written_blocks = locate_blocks(blocks, segment->end.position);

@@ -60,6 +60,7 @@ class SegmentWriter {
     // What the last job added to a file of layout 3.
     std::vector<LocatedBlock> written_blocks;
     LastPage last_page;
+    CompressionBackoff backoff;
     std::unique_ptr<io::File> file;
     std::uint64_t written_back_size = 0;
     bool is_name_durable = false;

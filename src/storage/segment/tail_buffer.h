@@ -18,8 +18,8 @@ struct UnwrittenBatches {
 };
 
 // The newest batches of a log: all that are unwritten, and written ones until the cache evicts
-// them. Batches are copied into append-only blocks, so they keep no network buffer alive, and
-// slices of a block are safe on other threads.
+// them. Small batches are copied into append-only blocks, so they keep no network buffer alive.
+// Slices of a block are safe on other threads.
 class TailBuffer {
  public:
   explicit TailBuffer(SegmentCache& cache) : cache_(cache) {}
@@ -31,6 +31,10 @@ class TailBuffer {
   std::size_t get_unwritten_size() const { return unwritten_size_; }
 
   void add_batch(BatchView batch, Offset segment_base);
+  // Whether batches are so large that a block of their own costs less than a copy.
+  static bool should_share(Bytes batches);
+  // Adds batches as one block, without a copy. They must take nearly all of their allocation.
+  void share_batches(const Buffer& batches, Offset segment_base);
   // Returns the batch that contains offset, and its successors up to max_size bytes in all.
   Buffer read_batches(Offset offset, std::size_t max_size);
 
@@ -47,8 +51,9 @@ class TailBuffer {
   struct Block : CacheItem {
     using CacheItem::CacheItem;
 
-    std::shared_ptr<std::uint8_t[]> data;
-    std::size_t capacity = 0;
+    Buffer memory;
+    // The start of memory, or null if the block is shared.
+    std::uint8_t* writable_data = nullptr;
     Offset segment_base;
     Cursor start;
     Cursor end;
@@ -56,11 +61,12 @@ class TailBuffer {
 
     std::size_t get_size() const { return end.position - start.position; }
     Buffer slice_from(std::uint64_t position) const {
-      return {{data, data.get() + (position - start.position)}, end.position - position};
+      return memory.slice(position - start.position, end.position - position);
     }
   };
 
-  void add_block(std::size_t batch_size, Offset segment_base, Cursor start);
+  std::size_t choose_capacity(std::size_t batch_size) const;
+  Block& add_block(Buffer memory, Offset segment_base, Offset start);
   void drop_first_block();
   // Returns the start of the batch of block that contains offset.
   Cursor find_batch(const Block& block, Offset offset) const;
