@@ -65,6 +65,7 @@ enum class Feature : std::uint8_t {
   kFailureCodes = 8,          // ErrorCause and ReplicaProblem accompany the messages.
   kTopicState = 8,            // TopicDefinition::state
   kTransactions = 8,          // partition::TransactionTable, and the coordinators' transactions
+  kBatchFiles = 8,            // storage::WalReference
   kCompaction = 8,            // CompactCommand, range files, sparse batches, and timestamp limits
   kFleetRolls = 8,            // FleetRoll, RollStep and NodeReport::load
 };

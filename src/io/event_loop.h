@@ -32,7 +32,9 @@ enum class DiskPriority : std::uint8_t {
   // For batches that can take many milliseconds. It yields its core to the event loops.
   kLargeDecompression,
   // For log compaction, which yields its core in the same way.
-  kCompaction
+  kCompaction,
+  // For the batches of large entries, which clients wait for.
+  kBatchFile
 };
 
 // Runs blocking jobs off the event loop, one at a time and in order. Different queues run

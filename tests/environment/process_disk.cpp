@@ -209,6 +209,18 @@ Result<> ProcessDisk::exchange_paths(const std::string& first, const std::string
   return {};
 }
 
+Result<> ProcessDisk::link_path(const std::string& from, const std::string& to) {
+  const FileSystem::Location source = file_system_.find_location(from);
+  const FileSystem::Location target = file_system_.find_location(to);
+  if (!source.inode) return make_not_found_error(from);
+  if (!target.directory) return make_not_found_error(to);
+  if (target.inode) return make_error(ErrorCode::kAlreadyExists, "path={}: File exists", to);
+  TRY(begin_operation({Kind::kCreate, to}));
+  ++source.inode->link_count;
+  target.directory->change_entries({{target.name, source.inode}});
+  return {};
+}
+
 Result<> ProcessDisk::remove_path(const std::string& path) {
   const FileSystem::Location location = file_system_.find_location(path);
   if (!location.inode) return make_not_found_error(path);

@@ -85,6 +85,15 @@ Plan generate_plan(std::uint64_t seed, Random& random) {
     plan.node.storage.should_always_overflow = true;
     plan.node.storage.stall_timeout = seed % 16 == 2 ? 1ms : 30ms;
   }
+  if (seed % 11 < 5) {
+    storage::StorageOptions& storage = plan.node.storage;
+    // The larger size is near that of an entry, so replicas start and stop using batch files.
+    storage.min_batch_file_entry_size = seed % 11 < 3 ? 0 : 110;
+    storage.batch_file_credit = 100;
+    storage.batch_files_take_compressible_entries = true;
+    storage.batch_file_idle_timeout = seed % 2 == 0 ? 200ms : 5s;
+    plan.node.format_versions.max = format::kSupportedVersions.max;
+  }
   if (seed % 3 == 0) {
     plan.node.data_directories = {"/disk-1", "/disk-2"};
     if (random.generate_bool(0.3)) plan.node.data_directories.emplace_back("/disk-3");

@@ -82,7 +82,8 @@ std::uint32_t choose_shard_count(const NodeConfig& config, const MachineResource
 std::uint64_t choose_wal_size(const NodeConfig& config, const MachineResources& resources) {
   const std::uint64_t default_size = config.options.storage.wal_size;
   if (should_stay_small(config, resources)) return default_size;
-  const std::uint64_t wal_count = config.shard_count * config.options.list_data_directories().size();
+  const std::uint64_t wal_count =
+      config.shard_count * config.options.list_data_directories().size();
   const std::uint64_t size =
       std::min({kMaxChosenWalSize, resources.memory_size / kMemoryPerWalByte / wal_count,
                 resources.disk_size / (2 * kDiskSizePerFixedByte) / config.shard_count,

@@ -126,7 +126,9 @@ void HostedReplica::write_entry(const format::Entry& entry) {
             .value());
     return;
   }
-  wal_sequences_.push_element(context_.store.append_entry(entry));
+  wal_sequences_.push_element(context_.store.append_entry(entry, [&] {
+    return storage::EntryBatches{type_.get_entry_batches(entry), type_.starts_segment(entry)};
+  }));
   context_.owner.watch_wal_sequence(group_, wal_sequences_.back());
 }
 
@@ -502,7 +504,9 @@ void HostedReplica::apply_entries() {
     if (entry == nullptr) break;
     if (entry->kind == format::EntryKind::kViewStart) ++leader_epoch_;
     lineage_.add_entry(*entry);
-    if (const Result<> applied = machine_->apply_entry(*entry); !applied) {
+    const Result<> applied =
+        type_.apply_entry(*machine_, *entry, context_.store.take_batch_file(*entry));
+    if (!applied) {
       report_fatal_error(applied.error());
       return;
     }

@@ -156,6 +156,14 @@ void SegmentRecovery::verify_suspected_ranges() {
   Offset limit = parts_.writer.get_written_end();
   for (const Offset base_offset : std::views::reverse(lost_base_offsets_)) {
     if (base_offset <= parts_.table.get_start() || base_offset >= limit) continue;
+    // The file before it may end with the blocks of abandoned entries, at the same offsets.
+    if (parts_.table.get_name(base_offset).layout == kBlockLayout &&
+        parts_.table.find_segment(base_offset).start < base_offset) {
+      parts_.table.insert_segment(base_offset, kBlockLayout);
+      parts_.damage.add_range(parts_.table.find_segment(base_offset));
+      limit = base_offset;
+      continue;
+    }
     // One read finds all that is missing from the end of a file.
     limit = parts_.table.find_segment(base_offset).start;
     if (limit < base_offset) log_.read_batches(base_offset, 1, [](const Result<Buffer>&) {});
