@@ -1,4 +1,4 @@
-"""Measures the roofline, vrlog and NATS side by side (docs/reference/benchmarking.md)."""
+"""Measures the roofline, vrlog and its peers side by side (docs/reference/benchmarking.md)."""
 
 import argparse
 import dataclasses
@@ -12,6 +12,7 @@ from pathlib import Path
 
 from suite.cluster import System, VrlogCluster
 from suite.experiment import Experiment
+from suite.kafka_cluster import list_kafka_systems
 from suite.nats_cluster import list_nats_systems
 from suite.plot import draw_curves
 from suite.processes import BenchmarkError
@@ -27,6 +28,14 @@ def find_executable(text: str) -> Path:
     if path := shutil.which(text) or shutil.which(text, path="/usr/sbin"):
         return Path(path).resolve()
     raise argparse.ArgumentTypeError(f"{text!r} is not an executable")
+
+
+def find_kafka_directory(text: str) -> Path:
+    if not any(Path(text).glob("libs/kafka*.jar")):
+        raise argparse.ArgumentTypeError(f"{text!r} is not an Apache Kafka distribution: it has no "
+                                         "libs/kafka*.jar")
+    find_executable("java")
+    return Path(text).resolve()
 
 
 def parse_vrlog_system(text: str) -> System:
@@ -53,6 +62,8 @@ def parse_arguments() -> argparse.Namespace:
                         help="a build to measure; repeat it to compare builds or settings")
     parser.add_argument("--nats-server", default="nats-server", metavar="BINARY",
                         help="the peer's executable, or none (default: from PATH)")
+    parser.add_argument("--kafka-home", type=find_kafka_directory, metavar="PATH",
+                        help="an unpacked Apache Kafka 4 to measure, with and without fsync")
     parser.add_argument("--vrlog-bench", type=find_executable, metavar="BINARY",
                         default=f"{BUILD_DIRECTORY}/release/vrlog-bench", help="the generator")
     for flag, default, description in (("--repeats", 3, "runs of each case on each system"),
@@ -71,6 +82,8 @@ def parse_arguments() -> argparse.Namespace:
             System("vrlog", VrlogCluster, find_executable(f"{BUILD_DIRECTORY}/release/vrlog"))]
         if arguments.nats_server != "none":
             arguments.systems += list_nats_systems(find_executable(arguments.nats_server))
+        if arguments.kafka_home:
+            arguments.systems += list_kafka_systems(arguments.kafka_home)
     except argparse.ArgumentTypeError as error:
         parser.error(str(error))
     return arguments
@@ -81,7 +94,7 @@ def run_cases(arguments: argparse.Namespace, roofline: Roofline, results: Result
     case_names = CASES if "all" in arguments.cases else arguments.cases
     for name, index, system in itertools.product(case_names, range(arguments.repeats),
                                                  arguments.systems):
-        if system.cluster_class is not VrlogCluster and not CASES[name].includes_peers:
+        if not CASES[name].accepts_system(system):
             continue
         title = f"{name}, {system.name}, run {index + 1} of {arguments.repeats}"
         print(title, flush=True)
@@ -89,7 +102,8 @@ def run_cases(arguments: argparse.Namespace, roofline: Roofline, results: Result
             CASES[name].function(Experiment(
                 name, system, roofline, results, arguments.vrlog_bench,
                 arguments.data_directory.resolve(), arguments.output_directory,
-                arguments.base_port, arguments.warmup, arguments.duration))
+                arguments.base_port, max(arguments.warmup, system.cluster_class.min_warmup_s),
+                arguments.duration))
         except (BenchmarkError, OSError) as error:
             results.failures.append(f"FAILED: {title}: {error}")
             print(results.failures[-1], flush=True)

@@ -33,6 +33,7 @@ class System:
 class Cluster(ABC):
     # The --driver of vrlog-bench.
     driver: str
+    min_warmup_s = 0
 
     def __init__(self, system: System, directory: Path, base_port: int, cpus_per_node: int,
                  node_count: int = len(NODE_IDS)) -> None:

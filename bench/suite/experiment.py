@@ -74,7 +74,8 @@ class Experiment:
                 yield cluster
             finally:
                 for log_path in cluster.directory.glob("node-*/node.log"):
-                    name = f"{self.case_name}-{cluster.driver}-{log_path.parent.name}.log"
+                    system_name = self.system.name.replace(" ", "-").replace("/", "-")
+                    name = f"{self.case_name}-{system_name}-{log_path.parent.name}.log"
                     shutil.copy(log_path, self.output_directory / name)
                 cluster.stop_nodes()
 

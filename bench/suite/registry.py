@@ -8,13 +8,21 @@ from suite import (active_partitions, cases, command_cases, compaction_cases, co
                    mirror_cases, partition_rolls, pod_roll, release_cases, request_cases,
                    slow_nodes, state_cases, stock_clients, stock_faults, storage_cases,
                    transaction_cases, view_cases)
+from suite.cluster import System, VrlogCluster
 from suite.experiment import Experiment
+from suite.kafka_cluster import KafkaCluster
 
 
 @dataclass(frozen=True)
 class Case:
     function: Callable[[Experiment], None]
     includes_peers: bool = False
+    # It needs the Kafka protocol, but no command or setting of vrlog.
+    includes_kafka: bool = False
+
+    def accepts_system(self, system: System) -> bool:
+        return (system.cluster_class is VrlogCluster or self.includes_peers
+                or (system.cluster_class is KafkaCluster and self.includes_kafka))
 
     @property
     def description(self) -> str:
@@ -30,12 +38,12 @@ CASES = {
     "one-partition": Case(request_cases.measure_one_partition),
     "four-cores": Case(request_cases.measure_four_cores),
     "all-cores": Case(request_cases.measure_all_cores),
-    "fan-out": Case(cases.measure_fan_out),
-    "core-counts": Case(cases.measure_core_counts),
+    "fan-out": Case(cases.measure_fan_out, includes_kafka=True),
+    "core-counts": Case(cases.measure_core_counts, includes_kafka=True),
     "shards": Case(cases.measure_shards),
-    "replay": Case(cases.measure_replay),
+    "replay": Case(cases.measure_replay, includes_kafka=True),
     "rebuild": Case(cases.measure_rebuild),
-    "burst": Case(cases.measure_burst),
+    "burst": Case(cases.measure_burst, includes_kafka=True),
     "overload": Case(cases.measure_overload),
     "memory": Case(cases.measure_memory),
     "idle": Case(dense_nodes.measure_idle_nodes),
@@ -53,7 +61,7 @@ CASES = {
     "compaction-keys": Case(compaction_cases.measure_key_counts),
     "compaction-space": Case(compaction_cases.measure_space),
     "compaction-roll": Case(compaction_cases.measure_interference),
-    "sizes": Case(cases.measure_record_sizes),
+    "sizes": Case(cases.measure_record_sizes, includes_kafka=True),
     "partitions": Case(cases.measure_partition_counts),
     "active-partitions": Case(active_partitions.measure_active_partitions),
     "roll": Case(disruption_cases.measure_roll),
