@@ -194,10 +194,12 @@ class ShardInspector {
         if (is_intact) {
           file.adopted_end =
               has_runs ? recovered.checkpoint->runs.front().start : state.checkpoint.end_offset;
-        } else {
-          // A later boot may be able to read more of the file, or may need it for a salvage.
-          file.last_op = Op{UINT64_MAX};
+          continue;
         }
+        // A later boot may be able to read more of the file.
+        file.last_op = std::max(file.last_op, state.checkpoint.entry.op + 1);
+        for (const format::LostEntry& head : state.damage.lost_heads)
+          file.last_op = std::max(file.last_op, head.id.op);
       }
     }
   }

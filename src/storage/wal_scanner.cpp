@@ -474,8 +474,8 @@ Result<> resolve_references(io::Disk& disk, const std::string& shard_path, WalSc
                 loss.fingerprint)};
   }
   for (auto& [key, loss] : losses) scan.damaged_writes.push_back(std::move(loss));
-  std::ranges::stable_sort(scan.damaged_writes, {},
-                           [](const DamagedWrite& write) { return write.range.start; });
+  std::ranges::sort(scan.damaged_writes, {},
+                    [](const DamagedWrite& write) { return write.range.start; });
   return {};
 }
 

@@ -34,8 +34,9 @@ Result<> SegmentRecovery::open_segments() {
     if (!segment.has_data) missing_base_offsets_.push_back(segment.base_offset);
   }
   if (!segments.empty()) {
-    unadopted_reader_ =
-        std::make_shared<SalvageReader>(parts_.table.get_directory(), parts_.table.get_group());
+    // A batch file has no imported batches.
+    unadopted_reader_ = std::make_shared<SalvageReader>(parts_.table.get_directory(),
+                                                        parts_.table.get_group(), Offset{0});
   }
   TRY(retention_.load_expiry_markers());
   TRY(damage_markers_.load_markers());
