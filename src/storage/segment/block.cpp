@@ -224,7 +224,8 @@ Bytes read_column(VarintReader& reader, ZSTD_DCtx* context, BufferBuilder& memor
 }  // namespace
 
 bool CompressionBackoff::skip_payloads(std::size_t size) {
-  if (size < kMinBackoffSize || size > remaining_size_) return false;
+  static const bool kIsOff = std::getenv("VRX_NO_BACKOFF") != nullptr;
+  if (kIsOff || size < kMinBackoffSize || size > remaining_size_) return false;
   remaining_size_ -= size;
   return true;
 }
