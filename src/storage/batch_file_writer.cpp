@@ -19,6 +19,10 @@ const bool kHasSmallPages = kIsBuffered || std::getenv("VRX_SMALL_PAGES") != nul
 
 AlignedBuffer allocate_write_buffer(std::size_t size) {
   if (kHasSmallPages) return AlignedBuffer(size);
+  if (size <= kHugePageSize) {
+    thread_local const AlignedBuffer buffer = AlignedBuffer::create_in_huge_pages(size);
+    return buffer;
+  }
   return size <= kMaxPlainBufferSize ? AlignedBuffer(size)
                                      : AlignedBuffer::create_in_huge_pages(size);
 }
@@ -35,6 +39,8 @@ struct BatchFileWriter::Job {
   std::string replica_path;
   // Of one file.
   std::vector<PendingEntry> entries;
+  // Of their batches.
+  std::size_t size = 0;
 
   Result<JobResult> write_entries(io::Disk& disk) const {
     OpenFile& open_file = *entries.front().open_file;
@@ -52,7 +58,10 @@ struct BatchFileWriter::Job {
 
   Result<> create_file(io::Disk& disk, OpenFile& open_file) const {
     open_file.file =
-        TRY(disk.open_file(entries.front().name.get_path(replica_path), {.is_writable = true, .should_create = true, .is_direct = !kIsBuffered, .is_synchronous = true}));
+        TRY(disk.open_file(entries.front().name.get_path(replica_path), {.is_writable = true,
+                                                                         .should_create = true,
+                                                                         .is_direct = !kIsBuffered,
+                                                                         .is_synchronous = true}));
     TRY(make_error_final(disk.sync_directory(replica_path)));
     return make_error_final(disk.sync_directory(replica_path.substr(0, replica_path.rfind('/'))));
   }
@@ -65,9 +74,8 @@ struct BatchFileWriter::Job {
     BufferBuilder output(buffer.get_memory(), buffer.get_bytes().size());
     for (const PendingEntry& pending : entries) {
       const std::size_t start = output.size();
-      append_blocks(
-          output, {&pending.batches, 1}, pending.entry.group,
-          {.is_deferred = true, .alignment = io::kBlockSize, .backoff = &open_file.backoff});
+      append_blocks(output, {&pending.batches, 1}, pending.entry.group,
+                    {.alignment = io::kBlockSize, .backoff = &open_file.backoff});
       references.push_back(
           encode_reference(pending, open_file.size + start, output.size() - start));
     }
@@ -174,8 +182,8 @@ bool BatchFileWriter::update_credit(const format::Entry& entry, Bytes batches) {
       credit_ + std::ssize(batches) - static_cast<std::int64_t>(options.min_batch_file_entry_size),
       0, max_credit);
   // A name keeps the space of a deleted segment, and boot reads all that is referenced.
-  const bool is_allowed = !kIsOff &&
-      has_feature(std::min(entry.version, context_.level), Feature::kBatchFiles) &&
+  const bool is_allowed =
+      !kIsOff && has_feature(std::min(entry.version, context_.level), Feature::kBatchFiles) &&
       entry.op > checkpoint_ && !context_.space.is_nearly_full() &&
       context_.referenced_size < 2 * context_.get_referenced_size_target() &&
       !(has_open_file() && files_.back().shared->is_sealed);
@@ -217,14 +225,13 @@ void BatchFileWriter::start_job() {
   is_writing_ = !pending_entries_.empty() && !context_.has_failed;
   if (!is_writing_) return;
   const auto job = std::make_shared<Job>(Job{.replica_path = replica_path_});
-  std::size_t size = 0;
   do {
-    size += pending_entries_.front().batches.size();
+    job->size += pending_entries_.front().batches.size();
     job->entries.push_back(std::move(pending_entries_.front()));
     pending_entries_.pop_front();
   } while (!pending_entries_.empty() && job->entries.size() < kMaxJobEntryCount &&
            pending_entries_.front().name == job->entries.front().name &&
-           size + pending_entries_.front().batches.size() <= kMaxJobSize);
+           job->size + pending_entries_.front().batches.size() <= kMaxJobSize);
   queue_->submit_job([job](io::Disk& disk) { return job->write_entries(disk); },
                      lifetime_.guard_callback([this, job](const Result<JobResult>& result) {
                        finish_job(*job, result);
@@ -249,9 +256,9 @@ void BatchFileWriter::finish_job(const Job& job, const Result<JobResult>& result
     context_.statistics.batch_file_written_bytes += size;
     context_.space.report_write(size);
     shared.blocks.insert(shared.blocks.end(), result->blocks.begin(), result->blocks.end());
+    // Unlike a segment's writer, a job cannot defer the compression while the CPU is short.
     should_stop =
-        !context_.options.batch_files_take_compressible_entries &&
-        std::ranges::any_of(result->blocks, &BlockHeader::is_deferred, &LocatedBlock::header);
+        !context_.options.batch_files_take_compressible_entries && size < job.size / 4 * 3;
   } else {
     hit_probe<"storage.batch_file_failed">();
     log_warning("event=batch_file_abandoned group={} cause={:?}", group_, result.error().message);
