@@ -97,7 +97,9 @@ Result<> remove_batch_file(io::Disk& disk, const std::string& replica_path, Grou
                               kBlockLayout};
     TRY(truncate_unadopted_blocks(disk, path, segment, *adopted_end));
   }
-  return remove_tree(disk, path);
+  TRY(remove_tree(disk, path));
+  // After a revert, no boot would remove a name that a power loss has brought back.
+  return disk.sync_directory(replica_path);
 }
 
 }  // namespace vrlog::storage

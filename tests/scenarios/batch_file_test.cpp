@@ -1,6 +1,4 @@
 // The batches of large entries are written once, to a file that becomes their segment.
-#include <absl/strings/match.h>
-
 #include "fault_cluster.h"
 
 namespace vrlog::control {
@@ -12,6 +10,10 @@ using environment::DiskOperationKind;
 
 constexpr std::size_t kValueSize = 70'000;
 constexpr std::string_view kBatchFilePattern = "/batches-";
+
+bool contains_text(std::string_view text, std::string_view part) {
+  return text.find(part) != std::string_view::npos;
+}
 
 // The first large entry starts a batch file.
 FaultClusterOptions make_options() {
@@ -46,13 +48,13 @@ class BatchFileTest : public testing::Test {
   std::vector<std::string> list_files(int node, std::string_view pattern) {
     std::vector<std::string> paths = cluster.get_files(node).list_files();
     std::erase_if(paths,
-                  [&](const std::string& path) { return !absl::StrContains(path, pattern); });
+                  [&](const std::string& path) { return !contains_text(path, pattern); });
     return paths;
   }
 
   bool has_stored_value(int node, std::string_view pattern, const std::string& value) {
     return std::ranges::any_of(list_files(node, pattern), [&](const std::string& path) {
-      return absl::StrContains(to_string_view(cluster.get_files(node).read_file(path)),
+      return contains_text(to_string_view(cluster.get_files(node).read_file(path)),
                                value.substr(0, 100));
     });
   }
@@ -150,7 +152,7 @@ TEST_F(BatchFileTest, CheckpointsBoundWhatBootReads) {
   std::size_t read_size = 0;
   cluster.get_node(2).machine.set_disk_hook([&](const DiskOperation& operation) {
     if (operation.kind == DiskOperationKind::kRead &&
-        absl::StrContains(operation.path, kBatchFilePattern))
+        contains_text(operation.path, kBatchFilePattern))
       read_size += operation.length;
     return DiskFault::kNone;
   });
@@ -218,6 +220,7 @@ TEST_F(AbandonedBatches, DoNotReplaceAMissingSegment) {
 
 TEST_F(BatchFileTest, SalvagePrefersTheEntriesOfTheLogToAbandonedBatches) {
   append_values(1);
+  cluster.wait_until([&] { return !list_files(1, ".3.segment").empty(); }, "the link");
   cluster.cut_links({1}, {2, 3});
   const std::string abandoned_value = make_value();
   kafka::TestConnection connection = cluster.connect_to(1);
@@ -241,7 +244,7 @@ class SingleBatchFile : public BatchFileTest {
 
   void set_fault(DiskOperationKind kind, std::string_view pattern, DiskFault fault) {
     cluster.get_node(1).machine.set_disk_hook([=](const DiskOperation& operation) {
-      return operation.kind == kind && absl::StrContains(operation.path, pattern)
+      return operation.kind == kind && contains_text(operation.path, pattern)
                  ? fault
                  : DiskFault::kNone;
     });
