@@ -13,16 +13,7 @@ constexpr std::size_t kMaxJobEntryCount = 32;
 // As for the WAL, a larger write should be physically contiguous.
 constexpr std::size_t kMaxPlainBufferSize = std::size_t{64} << 10U;
 
-const bool kIsOff = std::getenv("VRX_TWICE") != nullptr;
-const bool kIsBuffered = std::getenv("VRX_BUFFERED") != nullptr;
-const bool kHasSmallPages = kIsBuffered || std::getenv("VRX_SMALL_PAGES") != nullptr;
-
 AlignedBuffer allocate_write_buffer(std::size_t size) {
-  if (kHasSmallPages) return AlignedBuffer(size);
-  if (size <= kHugePageSize) {
-    thread_local const AlignedBuffer buffer = AlignedBuffer::create_in_huge_pages(size);
-    return buffer;
-  }
   return size <= kMaxPlainBufferSize ? AlignedBuffer(size)
                                      : AlignedBuffer::create_in_huge_pages(size);
 }
@@ -58,10 +49,7 @@ struct BatchFileWriter::Job {
 
   Result<> create_file(io::Disk& disk, OpenFile& open_file) const {
     open_file.file =
-        TRY(disk.open_file(entries.front().name.get_path(replica_path), {.is_writable = true,
-                                                                         .should_create = true,
-                                                                         .is_direct = !kIsBuffered,
-                                                                         .is_synchronous = true}));
+        TRY(disk.open_file(entries.front().name.get_path(replica_path), kDirectWriteOptions));
     TRY(make_error_final(disk.sync_directory(replica_path)));
     return make_error_final(disk.sync_directory(replica_path.substr(0, replica_path.rfind('/'))));
   }
@@ -183,7 +171,7 @@ bool BatchFileWriter::update_credit(const format::Entry& entry, Bytes batches) {
       0, max_credit);
   // A name keeps the space of a deleted segment, and boot reads all that is referenced.
   const bool is_allowed =
-      !kIsOff && has_feature(std::min(entry.version, context_.level), Feature::kBatchFiles) &&
+      has_feature(std::min(entry.version, context_.level), Feature::kBatchFiles) &&
       entry.op > checkpoint_ && !context_.space.is_nearly_full() &&
       context_.referenced_size < 2 * context_.get_referenced_size_target() &&
       !(has_open_file() && files_.back().shared->is_sealed);

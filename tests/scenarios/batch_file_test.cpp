@@ -47,15 +47,14 @@ class BatchFileTest : public testing::Test {
 
   std::vector<std::string> list_files(int node, std::string_view pattern) {
     std::vector<std::string> paths = cluster.get_files(node).list_files();
-    std::erase_if(paths,
-                  [&](const std::string& path) { return !contains_text(path, pattern); });
+    std::erase_if(paths, [&](const std::string& path) { return !contains_text(path, pattern); });
     return paths;
   }
 
   bool has_stored_value(int node, std::string_view pattern, const std::string& value) {
     return std::ranges::any_of(list_files(node, pattern), [&](const std::string& path) {
       return contains_text(to_string_view(cluster.get_files(node).read_file(path)),
-                               value.substr(0, 100));
+                           value.substr(0, 100));
     });
   }
 
@@ -244,9 +243,8 @@ class SingleBatchFile : public BatchFileTest {
 
   void set_fault(DiskOperationKind kind, std::string_view pattern, DiskFault fault) {
     cluster.get_node(1).machine.set_disk_hook([=](const DiskOperation& operation) {
-      return operation.kind == kind && contains_text(operation.path, pattern)
-                 ? fault
-                 : DiskFault::kNone;
+      return operation.kind == kind && contains_text(operation.path, pattern) ? fault
+                                                                              : DiskFault::kNone;
     });
   }
 };

@@ -224,8 +224,7 @@ Bytes read_column(VarintReader& reader, ZSTD_DCtx* context, BufferBuilder& memor
 }  // namespace
 
 bool CompressionBackoff::skip_payloads(std::size_t size) {
-  static const bool kIsOff = std::getenv("VRX_NO_BACKOFF") != nullptr;
-  if (kIsOff || size < kMinBackoffSize || size > remaining_size_) return false;
+  if (size < kMinBackoffSize || size > remaining_size_) return false;
   remaining_size_ -= size;
   return true;
 }
