@@ -13,6 +13,10 @@ namespace {
 
 constexpr const char* kNamePrefix = "batches";
 
+SegmentName get_segment_name(const std::string& replica_path, GroupId group, BatchFileName name) {
+  return {get_segment_path(replica_path), group, name.base_offset, kBlockLayout};
+}
+
 // Returns the position of the first block that starts at or above offset.
 Result<std::optional<std::uint64_t>> find_block_position(io::Disk& disk, const std::string& path,
                                                          const SegmentName& segment,
@@ -82,21 +86,25 @@ Result<std::optional<format::Entry>> read_referenced_entry(io::Disk& disk,
                                                            const std::string& replica_path,
                                                            const WalReference& reference,
                                                            ReadErrors& errors) {
-  const std::string path = reference.file.get_path(replica_path);
-  const std::unique_ptr<io::File> file = TRY(open_direct_reader(disk, path));
   const AlignedBuffer blocks(reference.size);
-  TRY(read_blocks(file.get(), path, reference.position, blocks.get_bytes(), errors));
-  return restore_entry(reference, blocks.get_bytes());
+  // A copy of the directory can have only one of the two names, or can have separated them.
+  for (const std::string& path :
+       {reference.file.get_path(replica_path),
+        get_segment_name(replica_path, reference.group, reference.file).get_data_path()}) {
+    const std::unique_ptr<io::File> file = TRY(open_direct_reader(disk, path));
+    TRY(read_blocks(file.get(), path, reference.position, blocks.get_bytes(), errors));
+    if (std::optional<format::Entry> entry = restore_entry(reference, blocks.get_bytes()))
+      return entry;
+  }
+  return std::nullopt;
 }
 
 Result<> remove_batch_file(io::Disk& disk, const std::string& replica_path, GroupId group,
                            BatchFileName name, std::optional<Offset> adopted_end) {
   const std::string path = name.get_path(replica_path);
-  if (adopted_end) {
-    const SegmentName segment{get_segment_path(replica_path), group, name.base_offset,
-                              kBlockLayout};
-    TRY(truncate_unadopted_blocks(disk, path, segment, *adopted_end));
-  }
+  if (adopted_end)
+    TRY(truncate_unadopted_blocks(disk, path, get_segment_name(replica_path, group, name),
+                                  *adopted_end));
   TRY(remove_tree(disk, path));
   // After a revert, no boot would remove a name that a power loss has brought back.
   return disk.sync_directory(replica_path);

@@ -42,6 +42,8 @@ struct BatchFileWriter::Job {
       (void)open_file.file->set_size(open_file.size);
       return tl::make_unexpected(written.error());
     }
+    if (open_file.file->is_unlinked())
+      return make_error(ErrorCode::kNotFound, "a batch file in path={} was deleted", replica_path);
     result.blocks = locate_blocks(blocks, open_file.size);
     open_file.size += blocks.size();
     return result;

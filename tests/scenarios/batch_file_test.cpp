@@ -257,6 +257,15 @@ TEST_F(SingleBatchFile, ParityCorrectsAReferencedEntry) {
   expect_values(1);
 }
 
+TEST_F(SingleBatchFile, BootReadsTheSegmentIfTheOtherNameIsMissing) {
+  append_values(5);
+  cluster.run_for(3s);
+  cluster.kill_nodes({1});
+  cluster.get_files(1).remove_tree(list_files(1, kBatchFilePattern).at(0));
+  cluster.start_nodes({1});
+  expect_values(1);
+}
+
 TEST_F(SingleBatchFile, LostWriteIsNotSilent) {
   append_values(2);
   set_fault(DiskOperationKind::kWrite, kBatchFilePattern, DiskFault::kLostWrite);

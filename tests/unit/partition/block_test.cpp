@@ -56,6 +56,53 @@ Buffer make_block(std::string_view value) {
   return compress_batches({&batches, 1}, kGroup);
 }
 
+Buffer make_large_batches(std::mt19937_64& random, std::initializer_list<std::size_t> sizes,
+                          bool is_compressible) {
+  BatchSequence sequence;
+  for (const std::size_t size : sizes) {
+    const std::string value =
+        is_compressible ? std::string(size, 'x') : make_random_text(random, size);
+    sequence.add_batch({{.value = value}});
+  }
+  return sequence.finish_batches();
+}
+
+TEST(Block, RestoresLargeAndSmallPayloadsInAnyOrder) {
+  std::mt19937_64 random(1);
+  for (const bool is_compressible : {false, true}) {
+    for (const auto sizes : {std::initializer_list<std::size_t>{12'000, 12'000, 12'000, 40'000},
+                             {40'000, 10, 40'000},
+                             {10, 90'000}}) {
+      const Buffer batches = make_large_batches(random, sizes, is_compressible);
+      const Buffer blocks = compress_batches({&batches, 1}, kGroup, {.alignment = 4096});
+      EXPECT_EQ(blocks.size() % 4096, 0);
+      EXPECT_EQ(blocks.size() < batches.size(), is_compressible);
+      EXPECT_TRUE(storage::check_block_sequence(blocks, kGroup));
+      EXPECT_TRUE(expand_blocks(blocks).value() == batches);
+    }
+  }
+}
+
+TEST(Block, BackoffSkipsABoundedSizeAfterPayloadsThatDoNotShrink) {
+  constexpr std::size_t kSize = 100'000;
+  std::mt19937_64 random(1);
+  const Buffer random_batches = make_large_batches(random, {kSize}, false);
+  const Buffer text_batches = make_large_batches(random, {kSize}, true);
+  storage::CompressionBackoff backoff;
+  const auto is_compressed = [&](const Buffer& batches) {
+    return compress_batches({&batches, 1}, kGroup, {.backoff = &backoff}).size() < kSize;
+  };
+  EXPECT_FALSE(is_compressed(random_batches));
+  EXPECT_TRUE(is_compressed(text_batches));
+  for (int count = 0; count < 150; ++count) EXPECT_FALSE(is_compressed(random_batches));
+  std::size_t skipped_size = 0;
+  while (!is_compressed(text_batches)) {
+    ASSERT_LE(skipped_size += kSize, storage::CompressionBackoff::kMaxSkippedSize);
+  }
+  EXPECT_GT(skipped_size, 0);
+  EXPECT_TRUE(is_compressed(text_batches));
+}
+
 RC_GTEST_PROP(Block, RestoresAnyBatches, (std::uint64_t seed, std::uint8_t batch_count)) {
   std::mt19937_64 random(seed);
   const auto pick_integer = [&] { return random() % 2 == 0 ? (random() % 3) - 1 : random(); };
