@@ -67,6 +67,7 @@ enum class Feature : std::uint8_t {
   kTransactions = 8,          // partition::TransactionTable, and the coordinators' transactions
   kBatchFiles = 8,            // storage::WalReference
   kCompaction = 8,            // CompactCommand, range files, sparse batches, and timestamp limits
+  kAutoBalance = 8,           // Assignment::is_pinned, and the automatic RebalanceState
   kFleetRolls = 8,            // FleetRoll, RollStep and NodeReport::load
 };
 

@@ -270,6 +270,10 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
 
   void cancel_drain() override { set_draining(false); }
 
+  void close_idle_producers() override {
+    all_shards_.post_to_all([](Shard& shard) { shard.get_server().close_idle_producers(); });
+  }
+
   void redirect_clients() override {
     all_shards_.post_to_all([](Shard& shard) { shard.get_backend().redirect_clients(); });
   }
@@ -382,7 +386,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   }
 
   void publish_draining() const {
-    const bool is_draining = is_drain_requested_ || health_monitor_->is_slow() ||
+    const bool is_draining = is_drain_requested_ || is_control_link_failed_ ||
+                             health_monitor_->is_slow() ||
                              problem_monitor_->get_problems().contains(NodeProblem::kNewAddress);
     shards_.post_to_all([is_draining](Shard& shard) {
       if (const ShardReplicas* replicas = shard.get_replicas())
@@ -472,6 +477,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
       boot_positions_.release_positions(*store_);
     control::NodeReport report = load_.add_load(make_storage_report());
     if (report.load) transfers_.add_transfers(*report.load);
+    if (report.load && load_survey_) report.load->traffic = load_survey_->get_primary_traffic();
     for (const replica::VolumeStatus& volume : volumes_.list_statuses()) {
       if (volume.report) report.disks.push_back(*volume.report);
     }
@@ -491,6 +497,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     all_shards_.post_to_all([metadata](Shard& shard) { shard.apply_metadata(metadata); });
     environment_.publish_roll_order(
         control::find_roll_order(*metadata, options_.node_id, identity_.process_id));
+    const control::NodeInfo* info = metadata->find_node(options_.node_id);
+    environment_.publish_upgrade_permit(info != nullptr && info->has_upgrade_permit());
     if (!levels_ || is_releasing_) return;
     levels_->poll_shards(std::move(metadata));
     deletion_confirmer_.confirm_deletions(*agent_);
@@ -535,6 +543,11 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
       shard.get_backend().record_down_nodes(down_nodes, control_primary);
       shard.apply_down_nodes(down_nodes);
     });
+  }
+
+  void publish_control_link_failure(bool is_failed) override {
+    is_control_link_failed_ = is_failed;
+    publish_draining();
   }
 
   void publish_missed_revert(control::MissedRevert revert) override {
@@ -622,6 +635,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   std::optional<HealthMonitor> health_monitor_;
   std::optional<LoadSurvey> load_survey_;
   bool is_drain_requested_ = false;
+  bool is_control_link_failed_ = false;
   // The metadata that the agent publishes from now on is not durable.
   bool is_releasing_ = false;
   bool is_erasing_ = false;

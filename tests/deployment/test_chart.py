@@ -1,6 +1,8 @@
 """The Helm chart, rendered by Helm and run in namespaces. `make test-deployment` runs it."""
 
+import contextlib
 import signal
+import subprocess
 
 import pytest
 
@@ -90,6 +92,22 @@ def test_no_second_member_stops_while_one_is_down(tmp_path):
         assert cluster.passes_container_probe(3, "livenessProbe")
         hook = cluster.start_pre_stop_hook(3)
         wait_until(lambda: cluster.call_node(3, "upgrade.status").get("waiting_nodes"), "the drain")
+        assert hook.poll() is None
+        cluster.start_node(1)
+        assert hook.wait(60) == 0
+
+
+@pytest.mark.bug(4910)
+def test_hook_waits_while_no_name_resolves(tmp_path):
+    """The kubelet stops the container after any exit of the hook."""
+    with install_chart(tmp_path, "insecure=true", *SMALL_NODES) as cluster:
+        initialize_cluster(cluster)
+        cluster.stop_pod(1, signal.SIGKILL)
+        wait_until(lambda: not cluster.passes_container_probe(3, "readinessProbe"), "unreadiness")
+        cluster.hosts_path.write_text("127.0.0.1 localhost\n")
+        hook = cluster.start_pre_stop_hook(3)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            hook.wait(10)
         assert hook.poll() is None
         cluster.start_node(1)
         assert hook.wait(60) == 0
