@@ -144,6 +144,15 @@ TEST_F(BatchFileTest, PeersRepairAnEntryThatParityCannot) {
   expect_values(1);
 }
 
+TEST_F(BatchFileTest, FilesOutliveTheirReferences) {
+  cluster.cut_links({1}, {2, 3});
+  const std::string uncommitted_value = make_value();
+  kafka::TestConnection connection = cluster.connect_to(1);
+  connection.send_request(make_append(uncommitted_value));
+  cluster.run_for(4 * cluster.get_node(1).options.storage.batch_file_idle_timeout);
+  EXPECT_TRUE(has_stored_value(1, kBatchFilePattern, uncommitted_value));
+}
+
 TEST_F(BatchFileTest, CheckpointsBoundWhatBootReads) {
   append_values(100);
   const std::uint64_t written_size = get_statistics(2).batch_file_written_bytes;
