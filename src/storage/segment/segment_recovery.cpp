@@ -155,6 +155,8 @@ void SegmentRecovery::restore_lost_segment(Offset base_offset, SegmentLayout lay
 void SegmentRecovery::verify_suspected_ranges() {
   damage_markers_.verify_marked_ranges();
   Offset limit = parts_.writer.get_written_end();
+  // The log writes the later offsets again, with other boundaries.
+  std::erase_if(lost_base_offsets_, [&](Offset offset) { return offset >= limit; });
   for (const Offset base_offset : std::views::reverse(lost_base_offsets_)) {
     if (base_offset <= parts_.table.get_start() || base_offset >= limit) continue;
     // The file before it may end with the blocks of abandoned entries, at the same offsets.
