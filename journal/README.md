@@ -12,6 +12,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 
 - [where-the-time-goes](measurements/where-the-time-goes.md): a roll of 426 servers under load, stage by stage, beside its limit.
 - [cost-of-fixes-1.6](measurements/cost-of-fixes-1.6.md): latency, CPU, throughput and stalls of the fixes in 1.6.0, against 1.5.0.
+- [default-clients-beside-kafka](measurements/default-clients-beside-kafka.md): errors, duplicates and inversions of stock producers in drains, crashes and returns.
 - [append-path-1.6](measurements/append-path-1.6.md): one flush, reads without a barrier and shared tails, against 1.5.0.
 - [feature-figures](measurements/feature-figures.md): the first figures of transactions and compaction, and single records.
 - [power-cuts](measurements/power-cuts.md): 57 power cuts under one flush, on three machines.
@@ -135,6 +136,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [volumes](design/volumes.md): several disks in a node, and the old-disk rules for each.
 - [shard-count](design/shard-count.md): changing the shard count without a refill.
 - [fleet-roll](design/fleet-roll.md): a roll as replicated state.
+- [restart-waves](design/restart-waves.md): the order and the pace of permits in a large cluster.
 - [new-addresses](design/new-addresses.md): nodes that return with another IP address.
 - [bug-4950](bugs/bug-4950-roll-back-loses-the-previous-build.md), [bug-5952](bugs/bug-5952-drain-hides-a-crash.md): a roll-back that skipped a node, and a drain that hid a crash.
 

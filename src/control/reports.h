@@ -32,6 +32,8 @@ struct GroupReport {
   DigestState digest_state = DigestState::kMatched;
   // The feature in use that the previous format version cannot hold, if any.
   std::string revert_blocker;
+  // The first offset that the primary cannot read, and that no other member has supplied.
+  std::optional<Offset> first_lost_offset;
 
   bool operator==(const GroupReport&) const = default;
 
@@ -44,6 +46,7 @@ struct GroupReport {
     field("format_version", self.format_version);
     field("digest_state", self.digest_state);
     field("revert_blocker", self.revert_blocker);
+    field("first_lost_offset", self.first_lost_offset, Feature::kFailureCodes);
   }
 };
 
@@ -69,20 +72,32 @@ struct VolumeReport {
   }
 };
 
+struct GroupTraffic {
+  GroupId group;
+  std::uint64_t rate = 0;
+
+  bool operator==(const GroupTraffic&) const = default;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("group", self.group);
+    field("rate", self.rate);
+  }
+};
+
 // The moving average of the bytes a second that clients append and fetch through one node. The sum
 // over all nodes is the traffic of a group's primary, also while that changes.
 struct TrafficReport {
   static constexpr std::size_t kMaxGroupCount = 32;
 
-  // Of the busiest groups.
-  std::map<GroupId, std::uint64_t> group_rates;
-  // Of all others together.
+  // A vector, because each copy of the view copies the reports of all nodes on the event loop.
+  std::vector<GroupTraffic> busiest_groups;
+  // Of all other groups together.
   std::uint64_t other_rate = 0;
 
   bool operator==(const TrafficReport&) const = default;
 
   static void visit_fields(auto& self, auto& field) {
-    field("group_rates", self.group_rates);
+    field("busiest_groups", self.busiest_groups);
     field("other_rate", self.other_rate);
   }
 };

@@ -59,7 +59,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     statistics.producer_count = context_.state.producers.get_rows().get_producer_count();
     statistics.is_producer_table_full = context_.state.producers.is_full();
     statistics.segment_count = segments_.get_segment_count();
-    if (const std::optional<LogTime> start = log_.transactions.find_oldest_start())
+    if (const auto start = context_.get_visible_transactions().find_oldest_start())
       statistics.transaction_age = (context_.get_log_time() - *start) * 1ms;
     return statistics;
   }
@@ -81,6 +81,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     if (entry.kind == format::EntryKind::kViewStart) context_.state.start_epoch();
     if (entry.kind == format::EntryKind::kCommand) {
       const Command command = TRY(format::decode_value<Command>(entry.body, entry.version));
+      context_.sealed_transactions.reset();
       const auto apply_value = [&]<typename Value>(const Value& value) {
         if constexpr (std::same_as<Value, AppendCommand>) {
           return this->apply_append(value, file);

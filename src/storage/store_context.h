@@ -27,8 +27,10 @@ class StoreContext {
   }
   // Any error but kNoSpace fails the store.
   void handle_file_error(const Error& error);
-  // Checkpoints keep referenced_size near this, so that boot reads as much as from a full ring.
-  std::uint64_t get_referenced_size_target() const { return record.wal.size / 8 * 5; }
+  // Checkpoints keep referenced_size near this, which bounds what boot reads from batch files.
+  std::uint64_t get_referenced_size_target() const {
+    return std::min<std::uint64_t>(record.wal.size / 8 * 5, 160 << 20);
+  }
 
   io::EventLoop& loop;
   ShardListener& listener;

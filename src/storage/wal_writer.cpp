@@ -58,7 +58,7 @@ void WalWriter::release_entry(WalSequence sequence, Buffer reference) {
   if (queued == entries_.end() || queued->sequence != sequence) return;
   held_size_ -= queued->entry.frame.size();
   queued->held_since.reset();
-  // The ring may be unable to hold anything larger than the entry.
+  // The reference of a tiny entry can be larger than that entry.
   if (reference.size() < get_max_entry_size()) queued->reference = std::move(reference);
   add_queued_size(*queued);
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <random>
+
 #include "cli/mirror/context.h"
 #include "cli/mirror/copy_progress.h"
 #include "cli/mirror/source_verifier.h"
@@ -18,8 +20,10 @@ struct CopyPosition {
   // Identifies the source once it has deleted the anchors.
   std::optional<std::string> source_topic_id;
   partition::Compression compression{};
-  // The source may have offsets without records, and the target keeps them.
+  // Compaction can have removed a copied record from the source.
   bool is_compacted = false;
+  // The source may have offsets without records, and the target keeps them.
+  bool keeps_gaps = false;
 };
 
 using CopyPositions = std::map<PartitionId, CopyPosition>;
@@ -55,6 +59,9 @@ class ProgressTracker {
   // For a progress whose last record cannot be compared. Returns whether a mirror appended it.
   Result<bool> is_copied_end(const PartitionId& id, const CopyProgress& progress);
   MirrorResult<std::set<PartitionId>> verify_anchors(const ProgressMap& progress);
+  // The target may end with a marker or an aborted record of its own, where the source has a
+  // record.
+  MirrorResult<> verify_last_gaps(const ProgressMap& progress);
   // Follows advance_progress. Requires a compared record or the stored ID of each topic, and
   // updates that ID.
   MirrorResult<> identify_topics(const TopicSizes& topics, ProgressMap& progress);
@@ -70,6 +77,9 @@ class ProgressTracker {
   MirrorContext& context_;
   std::optional<SourceVerifier> verifier_;
   ProgressMap progress_;
+  const std::uint32_t session_id_ = std::random_device()();
+  // The number of stored comparisons.
+  std::uint64_t comparison_count_ = 0;
   std::map<PartitionId, PartitionRange> target_ranges_;
   OffsetMap source_starts_;
   OffsetMap source_ends_;

@@ -2,6 +2,7 @@
 #include "control/admin/handlers.h"
 #include "control/policy/formats.h"
 #include "control/policy/permits.h"
+#include "control/policy/revert_blockers.h"
 #include "control/policy/roll/fleet_roll.h"
 #include "format/support.h"
 
@@ -93,7 +94,7 @@ void add_roll_status(const ClusterView& view, Json& status) {
 
 void add_format_status(const ClusterView& view, Json& status) {
   const ClusterMetadata& metadata = view.get_metadata();
-  bool is_pending = metadata.formats.pending_finalize ||
+  bool is_pending = metadata.formats.pending_finalize || metadata.formats.pending_revert ||
                     metadata.formats.floor > get_active_versions(metadata).max;
   std::map<FormatVersion, std::size_t> group_counts;
   metadata.for_each_group([&](GroupId group, const Assignment& assignment) {
@@ -211,10 +212,14 @@ Result<Json> get_upgrade_status(ClusterView& view, const Arguments& /*arguments*
   const bool has_newer_format = newest > get_active_versions(metadata).min;
   const std::vector<std::string> blockers =
       has_newer_format ? list_finalize_blockers(view, newest) : std::vector<std::string>();
+  const FormatVersion revert_version = select_revert_version(view, /*is_poll=*/false);
   Json status{{"has_control_quorum", view.has_control_quorum()},
               {"format_level", metadata.formats.level},
               {"format_floor", metadata.formats.floor},
-              {"revert_format_version", select_revert_version(view, /*is_poll=*/false)},
+              {"revert_format_version", revert_version},
+              {"revert_blockers", revert_version < format::kFormat1
+                                      ? std::vector<std::string>()
+                                      : list_revert_blockers(view, revert_version)},
               {"max_common_format_version", get_common_versions(view).max},
               {"can_finalize", has_newer_format && blockers.empty() && view.has_control_quorum()},
               {"finalize_blockers", blockers},
@@ -267,10 +272,17 @@ Result<Json> revert_upgrade(ClusterView& view, const Arguments& arguments) {
                       "cannot revert: no format version precedes {}", format::kFormat1);
   }
   const auto has_started = [&] {
+    if (const auto& pending = metadata.formats.pending_revert; pending && pending->topics == topics)
+      return version + 1 >= metadata.formats.level;
     return !metadata.formats.pending_finalize &&
            get_active_versions(metadata, topics).max <= version;
   };
-  if (!has_started()) TRY(check_may_start(arguments, "revert"));
+  if (const Result<> may_start = check_may_start(arguments, "revert");
+      !may_start && !has_started()) {
+    // A blocker may have cancelled it.
+    TRY(check_revert(view, version, topics));
+    TRY(may_start);
+  }
   if (!named_version && topics.empty() && version + 1 < get_active_versions(metadata).max)
     return announce_revert_version(view, version);
   Json json = make_format_progress_json(view, version, TRY(revert_format(view, version, topics)));

@@ -16,6 +16,13 @@ void send_willingness(HostedReplica& replica, bool is_willing) {
   });
 }
 
+// The peers of an idle replica are its members. In a large cluster, few groups include any one
+// node.
+bool may_have_peer(const HostedReplica& replica, NodeId node) {
+  return replica.is_active() ||
+         replica.get_protocol().get_membership().find_member(node) != nullptr;
+}
+
 storage::SegmentOptions make_segment_options(const HostOptions& options,
                                              std::uint32_t shard_count) {
   storage::SegmentOptions segments = options.segments;
@@ -103,17 +110,16 @@ void ReplicaSet::handle_peer_connected(NodeId node) {
   // A restarted member has usually caught up after this time.
   constexpr Duration kCatchUpDelay = 100ms;
   const auto send_connection = [=, this](GroupId group) {
-    HostedReplica& replica = *find_replica(group);
+    HostedReplica& replica = *find_current_replica(group);
+    if (!may_have_peer(replica, node)) return;
     replica.send_event([&](vsr::Replica& protocol, MonotonicTime now) {
       protocol.handle_peer_connected(node, now);
       if (replica.is_leading()) schedule_reconciliation(group, now + kCatchUpDelay);
     });
   };
   // The backlog of a busy group would soon exceed its entry cache.
-  get_peer_sweep(node).start_sweep(
-      send_connection, 1,
-      {.groups = activity_.list_busy_groups(context_.loop.get_monotonic_time()),
-       .pause_factor = 1});
+  get_peer_sweep(node).start_sweep(send_connection, 1,
+                                   list_busy_groups(1, [](const HostedReplica&) { return true; }));
 }
 
 bool ReplicaSet::is_peer_rejoining(NodeId node) const {
@@ -128,12 +134,27 @@ void ReplicaSet::handle_peer_reset(NodeId node) {
   ++context_.liveness_generation;
   const auto send_reset = [=, this](GroupId group) {
     if (!reset_nodes_.contains(node)) return;
-    find_replica(group)->send_event([node](vsr::Replica& protocol, MonotonicTime now) {
+    HostedReplica& replica = *find_current_replica(group);
+    if (!may_have_peer(replica, node)) return;
+    replica.send_event([node](vsr::Replica& protocol, MonotonicTime now) {
       protocol.handle_peer_reset(node, now);
     });
   };
   get_peer_sweep(node).start_sweep(send_reset, kFailoverSweepSpeedup,
                                    list_busy_groups_without_primary());
+}
+
+void ReplicaSet::set_congested_nodes(std::set<NodeId> nodes) {
+  const auto has_congested_primary = [nodes](const HostedReplica& replica) {
+    return nodes.contains(replica.get_primary());
+  };
+  auto send_nodes = [this, nodes = std::move(nodes)](GroupId group) {
+    find_current_replica(group)->send_event([&](vsr::Replica& protocol, MonotonicTime now) {
+      protocol.handle_congested_nodes(nodes, now);
+    });
+  };
+  congestion_sweep_.start_sweep(std::move(send_nodes), kFailoverSweepSpeedup,
+                                list_busy_groups(0, has_congested_primary));
 }
 
 void ReplicaSet::set_draining(bool is_draining) {
@@ -160,9 +181,7 @@ void ReplicaSet::sweep_willingness() {
     send_willingness(*find_replica(group), is_willing_to_lead(slots_.at(group)));
   };
   // Every urgent visit starts a handover, and about a third of the others do.
-  willingness_sweep_.start_sweep(
-      send_event, 1,
-      {.groups = list_busy_groups(std::mem_fn(&HostedReplica::is_leading)), .pause_factor = 2});
+  willingness_sweep_.start_sweep(send_event, 1, list_busy_groups(2, &HostedReplica::is_leading));
 }
 
 void ReplicaSet::update_repair_willingness(ReplicaSlot& slot) {
@@ -191,26 +210,19 @@ void ReplicaSet::handle_primary_change(HostedReplica& replica) {
   slots_.at(replica.get_group()).follower->handle_primary_change(replica);
 }
 
-std::optional<std::pair<GroupId, std::string>> ReplicaSet::find_problem(
-    absl::FunctionRef<bool(GroupId)> is_relevant) const {
-  std::string problem;
-  const auto has_problem = [&](const auto& entry) {
-    problem_group_ = entry.first;
-    problem = entry.second.describe_problem().reason;
-    return !problem.empty() && is_relevant(entry.first);
-  };
-  const auto has_group_problem = [&](GroupId group) {
-    const auto found = slots_.find(group);
-    return found != slots_.end() && has_problem(*found);
-  };
-  // An idle replica has no problem.
-  if (has_group_problem(problem_group_) ||
-      (running_.size() == slots_.size()
-           ? std::ranges::any_of(std::views::reverse(ticks_.get_active_groups()), has_group_problem)
-           : std::ranges::any_of(std::views::reverse(slots_), has_problem))) {
-    return std::pair(problem_group_, std::move(problem));
-  }
-  return std::nullopt;
+std::vector<GroupId> ReplicaSet::list_problem_candidates() const {
+  if (running_.size() != slots_.size()) return list_groups();
+  return {ticks_.get_active_groups().begin(), ticks_.get_active_groups().end()};
+}
+
+// After a boot, the control primary would otherwise get a problem for each of thousands of replicas
+// in one message, although none of their primaries counts them as in sync.
+bool ReplicaSet::awaits_first_contact(const HostedReplica& replica) const {
+  return !replica.get_protocol().has_been_normal() &&
+         std::ranges::any_of(peer_sweeps_, [&](const auto& entry) {
+           return !reset_nodes_.contains(entry.first) &&
+                  entry.second.is_pending(replica.get_group());
+         });
 }
 
 void ReplicaSet::report_problems() {
@@ -227,7 +239,7 @@ void ReplicaSet::report_problems() {
     if (slot == slots_.end()) continue;
     if (slot->second.state == SlotState::kRunning) update_repair_willingness(slot->second);
     ProblemReport problem = slot->second.describe_problem();
-    // Unlike the problems of find_problem, this one does not keep the replica from voting.
+    // Unlike the problems of describe_problem, this one does not keep the replica from voting.
     if (problem.reason.empty() && slot->second.needs_repair) problem.reason = kRepairProblem;
     if (!problem.reason.empty()) changes.emplace_hint(changes.end(), group, std::move(problem));
   }
@@ -246,6 +258,7 @@ void ReplicaSet::add_statistics(ReplicaSetStatistics& statistics) const {
   statistics.transfers = context_.statistics;
   statistics.is_disk_full = store_.is_disk_full();
   statistics.replicas = closed_totals_;
+  if (running_.size() == slots_.size()) return;
   statistics.replicas.forked_replica_count = std::ranges::count_if(slots_, [](const auto& entry) {
     const ReplicaSlot& slot = entry.second;
     return slot.state != SlotState::kRunning && slot.replica &&
