@@ -46,5 +46,13 @@ These ran beside builds, two runs each, with the switches of `63502d4` (removed 
 
 ## What bounds it now
 
-The device writes 680 B for each 100 B record, or 2,300 MB/s. Only [writing once](segment-writes.md) would
-lower that, and it needs a new format.
+The device wrote 680 B for each 100 B record, or 2,300 MB/s, until batches were [written once](write-once.md). That page also has the gain of
+three smaller changes, which came from one profile of `batched`:
+
+| Share of the CPU | Change |
+|---|---|
+| 10.5%: zstd on samples of random payloads, and on whole ones below 64 KiB | A log whose payloads do not shrink skips a size that doubles up to 4 MiB. At most that much stays plain after its data changes. |
+| 3.4%: the copy of payloads into a column | Large ones go directly into the block. |
+| 3.1%: the copy into the tail | It shares the memory of an entry of 32 KiB or more. |
+
+The three checksum passes over a batch took about 2% together, and were left alone.

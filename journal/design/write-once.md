@@ -1,40 +1,73 @@
-# Writing large batches once: a design, not built
+# Writing large batches once
 
 ## Problem
 
-Each replica writes a batch to the WAL and again to a segment. With 500 records a request, 1.5.0 uses 95% of the device's bandwidth, and
-its segment threads take 48% of the CPU. Segments on tmpfs, which bounds the gain, raised the rate by 16% with two cores a node and halved
-the device's bytes. On a volume that is limited by bandwidth, the rate should nearly double. [segment-writes.md](segment-writes.md) has a first prototype, without recovery.
+Each replica wrote a batch to the WAL and again to a segment: 667 bytes on the device for a record of 100 bytes on three replicas.
+With 500 records a request, that was all of the device's bandwidth, and Kafka without fsync was a third faster.
 
 ## Options
 
 | Option | Assessment |
 |---|---|
-| Keep the WAL's files, and index them by partition | One sequential write. Retention, compaction, moves and repair all work on one partition's files, so each would need garbage collection across partitions, and a revert would rewrite every record. |
-| Clone the WAL's blocks into the segment | ext4 cannot, and each WAL sector has a header inside the batch. |
-| Write the batch to its segment first, and a reference to the WAL | Segments keep their format. It needs one flush for each partition instead of one for the shard, and segments that hold uncommitted blocks. |
+| Clone or move the WAL's blocks into the segment | ext4 cannot clone, and each WAL sector has a header inside the batch. Not built. |
+| Skip the WAL on the replica that the commit does not wait for | No format, but it saves only a sixth, and leaves gaps that boot takes for damage. Not built. |
+| One file for the large entries of a shard, and segments that refer to it | The fewest device writes. Retention, moves, repair and parity all work on one partition's files, so it needs garbage collection across partitions, whose defect would lose data on every replica at once. Not built. |
+| **A file for each partition that becomes its segment, and a reference in the WAL** | Segments keep their format, so reads, compaction, transfers and a revert do not change. It costs a sync for each partition. [An earlier prototype](segment-writes.md) had no recovery. |
 
-The third is proposed, for entries of at least 128 KiB. Below that, the flushes cost more than the bytes: at 32 KiB the prototype doubled the device's writes.
+[segments.md](../../docs/internals/segments.md#batch-files) describes the result. These choices kept it small:
 
-## Design
+- **A hard link instead of one name.** Boot removes the segments beyond the checkpoint before it replays their entries, and retention deletes segments on a full disk before a checkpoint. With a second name, neither can destroy what the WAL refers to.
+- **No truncation in a view change.** The first design copied uncommitted entries to the WAL and then truncated, which can wait for a ring that waits for the same checkpoint. Now the segment just ends, and the truncation follows when no reference is left.
+- **The WAL keeps its order.** An entry waits in the WAL's queue for its blocks, so the durable sequence, the end file and the protocol are unchanged. A small append of another group waits too, as it did behind a large WAL write.
+- **One block for each entry**, so that no block mixes committed and abandoned records.
 
-1. **Round 1** appends the entry's batches to the segment as uncompressed blocks, and syncs it. Offsets are already assigned, because the entry has its `end_offset`.
-   An entry qualifies only if every earlier entry of its group is applied or was stored this way, and applying it stores its batches unchanged. A duplicate, a refused batch or a small predecessor sends it through the WAL.
-2. **Round 2** writes a *reference* to the WAL: the entry's frame without the records, with the segment, position and checksum of the blocks. It is small, so it [has a copy](one-flush.md) and takes one flush.
-   A large write takes two rounds today, so the latency does not rise.
-3. **The order replaces the end block.** A reference proves that its blocks were complete. Boot takes a bad block with a reference for a lost entry, which the peers repair, and truncates blocks without one.
-4. **Applying** only advances the segment's committed end. Readers, digests and retention stop there.
-5. **A view change** that replaces the entry must keep it until the new log is durable. It first copies the uncommitted entries to the WAL, as a relocation does, and then truncates the segment.
+Segments can now hold records that were never committed, which two readers had ruled out. A salvage preferred them to the entries of the log, and the
+offsets of a missing segment were read from the file before it. Both have a scenario and a mutation.
 
-| Concern | Answer |
-|---|---|
-| Boot time | Boot reads referenced blocks above the checkpoint. References must count against the WAL's capacity with their full size, so that this stays bounded by `wal_size`. |
-| Compression | The blocks are stored plain. The deferred compressor may rewrite a closed segment, and should skip one whose first blocks do not shrink. |
-| Compaction | It reads only committed offsets, so it sees no difference. |
-| Format | The reference is a new WAL frame, and needs a format. A revert takes a checkpoint, after which no reference is left and 1.5.0 reads the segments. |
-| Full disk | Round 1 allocates space, which a WAL write never does. On `ENOSPC`, the entry goes through the WAL. |
+## Measurements
 
-## What to measure first
+`0de06c47`, with each variant behind a switch, on an otherwise idle guest with 32 AMD EPYC cores and one virtio disk (ext4 without a journal).
+The load is that of `batched`, for 3 s after a warm-up of 2 s. Cells give the median and range of three rounds, and every history was checked.
+The runs are short, the rounds differ by up to 30%, and the host was busy in the third. fio wrote 1,497 (1,260-1,994) MB/s.
 
-An append to a segment changes its size, so each sync also commits the file system's journal. If that takes longer than a WAL write with 24
-partitions at once, segments must be preallocated, and the gain shrinks to volumes that are limited by bandwidth.
+| Each row adds to the one above | Million records/s | p99, ms | Device, MB/s | Device writes/s, thousands | Cores for a million/s | Peak MiB | Restart after SIGKILL, s; MiB |
+|---|---|---|---|---|---|---|---|
+| Before, but with one copy less in the block encoder | 2.97 (2.58-3.33) | 29 | 1,993 | 12 | 1.36 | 134 | 0.4; 119 |
+| No compression of what has not shrunk | 3.18 (2.35-3.27) | 27 | 2,129 | 13 | 1.26 | 134 | |
+| The tail shares the entry's memory | 3.19 (2.44-3.45) | 28 | 2,134 | 13 | 1.19 | 119 | |
+| A WAL of 512 MiB | 3.64 (2.78-3.88) | 24 | 2,426 | 10 | 1.04 | 115 | 1.2; 226 |
+| **Batch files** | **3.86 (3.83-4.13)** | 25 (24-49) | **1,372** | 35 | 0.99 | 135 | 3.0; 374 |
+
+| Variants of the last row | Million records/s | Cores for a million/s |
+|---|---|---|
+| A WAL of 128 MiB, so 80 MiB of references | 3.60 (3.02-3.82) | 1.06 |
+| Small pages instead of a huge one | 2.82 (2.48-3.46) | 1.21 |
+| Through the page cache | 3.07 (2.76-3.97) | 1.37 |
+
+- Batch files take 356 device bytes for a record instead of 667. **Their gain in rate is within the spread on this disk.** Three more pairs gave 3.85, 4.51 and 2.02 against 3.85, 3.70 and 2.19.
+  Those were meant to limit the bandwidth with `io.max`, which had no effect, so the gain on a volume that is limited by bandwidth is not measured.
+- At a million records a second in requests of 2,000, p50 was 3.7 (3.1-3.9) ms against 3.5 (3.0-4.6), with 1.1 against 1.3 cores.
+- The restart of 3 s read 320 MiB for each node. References are since limited to 160 MiB; the rate and the restart with that limit are not measured.
+- The segments are about 4% larger at this load's entries of 150 KB (computed).
+
+| One node, one replica; million records/s | Twice | Once | Once, on tmpfs |
+|---|---|---|---|
+| 2 cores | 6.09 (4.96-6.83) | 7.06 (5.18-7.13) | |
+| 8 cores | 9.27 (7.52-9.84) | 9.06 (3.46-9.37) | 18.6 (14.1-21.1) |
+| Busy cores of 8 | 3.6 | 3.7 | 6.4 |
+| Device with 8 cores: MB/s; writes/s | 2,046; 18,000 | 1,078; 37,000 | |
+
+## What stands in the way
+
+**The disk is the serial term with eight cores:** without it, the same build reaches 18.6 million, 2.6 times its rate on two cores with the disk. Written twice, the limit is
+the bandwidth. Written once, it appears to be the count of requests: every saturated run ended at 34,000 to 39,000 a second, with one node or three, at half the bandwidth. Each append to a batch file
+also writes its inode and flushes. Only the shared file would remove that, or larger batches.
+
+The values on all replicas were 83% (58-92%) of fio's bandwidth in the same round, against 60% (50-61%) before. fio's runs of 2 s were as noisy as the rest, and below what the nodes
+wrote, so this does not establish the target of 75%. Kafka was not measured in these rounds.
+
+## Wrong guesses
+
+- The first version deferred the compression of a batch file. A payload below 64 KiB counts as compressible without a sample, so each such entry ended its file: 118 segments in 5 s instead of 48, and a third of the bytes in the WAL.
+- Huge pages shared a budget with the other pools, so the frames of large batches displaced them, and zeroing new ones took 5% of the CPU. The measured build kept one for each thread; they now have a budget of their own.
+- The simulator pads each of its entries of 300 bytes to 4 KiB. One of 2,311 seeds with batch files then spent 48 s in moves at 256 KiB/s, and its compaction was still progressing when the timeout ended. Those seeds now transfer 16 times as fast.
