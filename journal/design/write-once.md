@@ -60,7 +60,7 @@ The runs are short, the rounds differ by up to 30%, and the host was busy in the
 ## What stands in the way
 
 **The disk is the serial term with eight cores:** without it, the same build reaches 18.6 million, 2.6 times its rate on two cores with the disk. Written twice, the limit is
-the bandwidth. Written once, it appears to be the count of requests: every saturated run ended at 34,000 to 39,000 a second, with one node or three, at half the bandwidth. Each append to a batch file
+the bandwidth. Written once, it appears to be the count of requests: the runs that were not short of CPU ended at 30,000 to 39,000 a second while the host was quiet, with one node or three, at half the bandwidth. Each append to a batch file
 also writes its inode and flushes. Only the shared file would remove that, or larger batches.
 
 The values on all replicas were 83% (58-92%) of fio's bandwidth in the same round, against 60% (50-61%) before. fio's runs of 2 s were as noisy as the rest, and below what the nodes
