@@ -93,6 +93,8 @@ class ProcessDisk::OpenFile final : public io::File {
   Result<> deallocate_prefix(std::uint64_t size) override {
     check_writable();
     TRY(disk_.begin_operation({Kind::kSetSize, path_, inode_->get_content().get_size()}));
+    if (inode_->link_count > 1)
+      return make_error(ErrorCode::kUnavailable, "path={} has another hard link", path_);
     disk_.file_system_.deallocate_prefix(*inode_, size);
     return {};
   }

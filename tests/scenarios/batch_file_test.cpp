@@ -243,7 +243,7 @@ TEST_F(BatchFileTest, SalvagePrefersTheEntriesOfTheLogToAbandonedBatches) {
   const Json response =
       cluster.call_admin(1, "partition.read_replica",
                          {{"topic", "events"}, {"partition", 0}, {"node_id", 1}, {"offset", 1}});
-  EXPECT_TRUE(response.at("batches") == "");
+  EXPECT_TRUE(response.at("batches").get<std::string>().empty());
 }
 
 class SingleBatchFile : public BatchFileTest {

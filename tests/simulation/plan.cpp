@@ -92,6 +92,8 @@ Plan generate_plan(std::uint64_t seed, Random& random) {
     storage.batch_file_credit = 100;
     storage.batch_files_take_compressible_entries = true;
     storage.batch_file_idle_timeout = seed % 2 == 0 ? 200ms : 5s;
+    // Each entry of about 300 bytes takes a page of its segment.
+    plan.node.transfer_rate *= 16;
     plan.node.format_versions.max = format::kSupportedVersions.max;
   }
   if (seed % 3 == 0) {
