@@ -81,3 +81,19 @@ its documentation warns. One request in flight avoids them.
 
 [The redesign](../design/order-without-idempotence.md) makes each refusal cheaper and ends those between producers of one client ID. The
 refusal of a move remains, and so does kafka-python's reversal of the batches that it retries, which Apache Kafka shows too.
+
+## Restoring the order of the retries
+
+A retry has the bytes of the refused batch, so a server can recognize it. A Python mock refused three batches in flight of kafka-python 2.0.2, and then either stored what came, or held every
+batch until the retries had arrived in their original order, for at most 1 s. Each row is three runs of 12 records.
+
+| Server | `retries` | Inverted | Failed | Duration |
+|---|---|---|---|---|
+| Stores at once | 10 | 2 | 0 | 0.37 to 0.44 s |
+| Holds and sorts | 10 | 0 | 0 | 0.39 to 0.42 s |
+| Stores at once | 0 | 0 | 3 | 0.37 to 0.39 s |
+| Holds and sorts | 0 | 0 | 3 | 1.12 s |
+
+It works there, on one connection that stays open. It is not built into vrlog, where three things differ. Retries usually go to another node, so the primary would need the list, which includes
+batches that only their node has refused. After a close, the batches that were still on the link are in no list. And the default is `retries=0`, so the wait would stall every
+producer with that client ID for its whole timeout after each refusal.

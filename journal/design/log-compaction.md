@@ -43,6 +43,7 @@ the keys are divided into slices, and the log is read once for each.
   record, and every Fetch gets a record at or after its offset.
 - **Passes that only expire tombstones** take at most a tenth of the time. The first version applied that pause after every pass, and simulator
   seed 308 found tombstones that stayed for two minutes with `delete.retention.ms=0`.
+  Seed 1633 then started such a pass for the first tombstone of a slow pass, and the others waited for 65 s. It now starts later by the last pass's duration.
 - **Discarding a file after a failed pass** is safe only if no other primary can commit the same bytes, so a file's name has its writer's leader epoch.
 - **A file that a killed process had renamed** may have a name that is not durable. It counts toward a majority only after another import.
 - **A full disk.** The first version kept half of a threshold free that is itself above `min_free_space`, so no pass could write a file when it was needed most. It also waited
@@ -69,6 +70,22 @@ survived. That also made its live data 1.75 MB, below the 4 MiB at which a pass 
 In a profile of the second read of 100 million keys, sorting the surviving offsets took 22% of the samples, and zstd about 35%. A bitmap has replaced the sort; its
 gain is not measured. The log is decompressed twice and its survivors compressed once, and no change here avoids that. The peak of the stored bytes cannot be below 2 with a dirty ratio of 0.5,
 because the pass starts at 2 and writes its output before it frees its input. A lower `min.cleanable.dirty.ratio` trades CPU time for it.
+
+### The key map's cache misses, and the peak
+
+The same cases with `--duration 3`, alternately with g++ release builds of `4104775b` and `78aec837`, at a load average of 150 to 190.
+
+| Measurement | Before | After | Change |
+|---|---|---|---|
+| MB/s for each core, values of 100 bytes | 66 to 70 | 77 to 84 | The map prefetches the slots and entries of up to 512 records. Its share of a profile fell from 19% to 9%. |
+| The same, 1,000 bytes | 114 to 128 | 127 to 141 | The encoder also reserves its buffers. The two changes were not measured apart. |
+| Stored over live bytes: peak | 2.59 to 2.63 | 1.86 to 1.94; 1.98 in an interrupted series | A default dirty ratio of 0.4, and files of a sixteenth of the partition. Not measured apart either. |
+| The same: mean | 1.67 to 1.69 | 1.51 to 1.55 | |
+
+By calculation, the lower ratio makes a pass read 2.5 bytes for each appended one instead of 2.
+
+200 MB/s is still missed. With 100-byte values, zstd's compression of the survivors takes about 28% of the samples, the kernel 18%, and copies 7%. Storing the survivors uncompressed would
+double the stored bytes of this input, and keeping the first read in memory would end the bound on memory.
 
 ## What remains
 

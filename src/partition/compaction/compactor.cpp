@@ -74,8 +74,11 @@ void Compactor::review_log() {
   TopicConfig config = context_.config;
   // A full disk admits no append that could reach the dirty ratio.
   if (context_.is_disk_full()) config.compaction.value().max_lag_ms = 0;
-  const PassSchedule schedule =
+  PassSchedule schedule =
       schedule_pass(log_, config, std::max(examined_end_, log_.compaction.examined_end), now);
+  // The tombstones of one pass expire over its duration. A pass for the first of them would make
+  // the others wait for its pause.
+  if (schedule.tombstone_time) *schedule.tombstone_time += last_pass_duration_ / 1ms;
   const auto get_delay = [&](std::optional<LogTime> time, MonotonicTime min_time) -> Duration {
     const Duration delay =
         std::clamp<std::int64_t>(time ? *time - now : INT64_MAX, 0, kMaxReviewDelayMs) * 1ms;
@@ -144,6 +147,7 @@ void Compactor::finish_pass(Offset scan_end, MonotonicTime start_time, const Res
     ++statistics.compaction_pass_count;
     if (std::exchange(examined_end_, std::max(examined_end_, scan_end)) >= scan_end)
       next_tombstone_pass_time_ = now + (kTombstonePassIntervalFactor * (now - start_time));
+    last_pass_duration_ = now - start_time;
     failure_count_ = 0;
     slice_count_ = std::max(slice_count_ / 2, 1U);
   } else {

@@ -46,6 +46,7 @@ class Compactor {
   Offset examined_end_;
   MonotonicTime next_pass_time_ = MonotonicTime::min();
   MonotonicTime next_tombstone_pass_time_ = MonotonicTime::min();
+  Duration last_pass_duration_{};
   // Those since the last pass that succeeded.
   std::uint32_t failure_count_ = 0;
   // It doubles after each pass that lacked space.
