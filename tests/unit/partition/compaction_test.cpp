@@ -68,6 +68,17 @@ TEST_F(CompactionTest, KeepsOldTombstonesForTheirRetentionAndTheLastBatchForever
   EXPECT_THAT(read_log(), ElementsAre("4:c=1"));
 }
 
+TEST_F(CompactionTest, RemovesTheTombstonesOfASlowPassTogether) {
+  for (int index = 0; index < 40; ++index) append_texts({fmt::format("{:0100}", index)});
+  set_policy(make_policy());
+  // Each range takes 10 s to commit, so the first pass takes 40 s.
+  for (int round = 0; round < 13; ++round) {
+    world.run_for(10s);
+    primary.commit_proposals();
+  }
+  EXPECT_THAT(read_log(), SizeIs(1));
+}
+
 TEST_F(CompactionTest, NeitherRemovesNorUsesRecordsWithinTheMinimumLag) {
   set_policy(CompactionPolicy{.min_lag_ms = 30'000, .max_lag_ms = 30'000});
   append_texts({"a=1", "a=2"});
