@@ -28,7 +28,7 @@ std::string describe_node(const Layout& layout, BalanceGoal goal, TopicId topic,
     case BalanceGoal::kDisks:
       return fmt::format("{}% of its disks in use{}",
                          100 * node.capacity.planned_used_size / node.capacity.total_size,
-                         node.capacity.is_nearly_full ? " and is nearly full" : "");
+                         node.capacity.free_size <= 0 ? " and no space for growth" : "");
     case BalanceGoal::kTraffic:
       return fmt::format("{}/s of traffic",
                          format_bytes(std::llround(TrafficLoads(layout).get_load(index))));
