@@ -107,6 +107,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 ## Control plane and operations
 
 - [capacity-model](design/capacity-model.md): one model of disk space for every plan.
+- [automatic-balancing](design/automatic-balancing.md): when the cluster moves replicas and primaries by itself.
 - [mirror-completeness](design/mirror-completeness.md): what the mirror's exit status and a promotion prove.
 - [unsafe-defaults](design/unsafe-defaults.md): inputs and defaults that lost records or widened rights.
 - [topic-state](design/topic-state.md): declared fields for the state of a topic.

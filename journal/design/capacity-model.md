@@ -54,6 +54,5 @@ and of a block repair do not have this limit, because one rescues a full disk an
 ## Not built
 
 - Topic creation, `partition move`, a decommission and `topic alter --replicas` still visit every group on the event loop, once for each call.
-- Balance without a command. The planner's round would start a rebalance when a disk is outside twice its range or a node is new, no node is down, and no
-  roll is running. The gap between the two ranges prevents oscillation. It needs three fields of format 8: the switch, a mark on explicit assignments, and
-  the traffic of each group for the primaries.
+
+Balance without a command has [its own entry](automatic-balancing.md).
