@@ -38,7 +38,8 @@ CPU time of one thread, on a loaded machine, after a tenth of the nodes is added
 | 1,000 | 100,000 | 454 ms | 1.4 s | 5.1 s | 2.6 ms |
 | 30 | 100,000 | 334 ms | 511 ms | 106 s | 2.3 ms |
 
-DENSE
+The last plan visits the 11,000 replicas of a node for each of its 36,000 moves. Remembering the failed searches of `spread_topic_primaries`
+has since taken it to 23 s, in a run that also compiled more of the planner with -O2. It delays no append and no repair, because it has its own worker.
 
 ## Wrong guesses
 
@@ -47,6 +48,8 @@ DENSE
   A move for the counts must now go to a node that is 4 points emptier, and a check has a lower traffic limit than the plan.
 - A new cluster was expected to pass the check. With five or seven nodes in three racks it did not: creation spreads each topic, which leaves the totals
   uneven. The check now ignores a move that concentrates a topic, and tolerates half of the mean count instead of three tenths.
+- The rate limit of a stopped rebalance was kept until no group had a learner. It then also throttled the rebuild of the node whose failure had stopped it
+  (bug 4940). A rebuild, a decommission or a revert now lifts it; the limit of a running `rebalance start` still applies to them. The first step of a revert was no blocker, so the revert waited for the whole plan (bug 4941).
 - The benchmark first stopped its load when the disks were 80% full. On an overloaded machine the generator's backlog then filled them all, within 7 s of each other.
   It now runs for a fixed time.
 

@@ -1,5 +1,7 @@
 #include "control/policy/primary_balancer.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "control/policy/traffic_balancer.h"
 
 namespace vrlog::control {
@@ -116,6 +118,7 @@ class TopicSpreader {
   // Returns whether it has changed a group.
   bool spread_primaries() {
     bool has_changed = false;
+    failed_searches_.clear();
     for (Layout::Group& group : layout_.groups) {
       if (group.is_fixed || !pass_.has_goal(BalanceGoal::kTopicPrimaries)) continue;
       for (std::size_t slot = 1; slot < group.targets.size(); ++slot)
@@ -140,6 +143,8 @@ class TopicSpreader {
         std::cmp_less_equal(gain,
                             get_count_tolerance(pass_, primary_counts_[{group.id.topic, source}])))
       return false;
+    const std::tuple search(group.id.topic, source, sink);
+    if (failed_searches_.contains(search)) return false;
     for (const std::size_t index : layout_.ring[*sink_index].groups) {
       Layout::Group& other = layout_.groups[index];
       if (other.targets.front() != sink || other.id.topic == group.id.topic || other.is_fixed ||
@@ -154,6 +159,7 @@ class TopicSpreader {
       set_primary(other, source);
       return true;
     }
+    failed_searches_.insert(search);
     return false;
   }
 
@@ -167,6 +173,9 @@ class TopicSpreader {
   BalancePass& pass_;
   TrafficLoads traffic_{layout_};
   absl::flat_hash_map<std::pair<TopicId, NodeId>, int> primary_counts_;
+  // The topics, sources and sinks without a partner in this sweep. Each search visits all groups of
+  // its sink, and a dense node would repeat it for thousands of its own.
+  absl::flat_hash_set<std::tuple<TopicId, NodeId, NodeId>> failed_searches_;
 };
 
 }  // namespace
