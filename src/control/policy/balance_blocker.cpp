@@ -18,6 +18,7 @@ std::string find_roll_blocker(const ClusterView& view) {
   if (!view.permit_requests.empty())
     return fmt::format("node {} is restarting or drained", view.permit_requests.begin()->first);
   if (metadata.formats.pending_finalize) return "a finalize is in progress";
+  if (metadata.formats.pending_revert) return "a revert is in progress";
   return {};
 }
 

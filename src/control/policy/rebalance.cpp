@@ -4,6 +4,7 @@
 #include "control/policy/balance_blocker.h"
 #include "control/policy/permits.h"
 #include "control/policy/primary_balancer.h"
+#include "control/policy/repair.h"
 #include "control/policy/replica_balancer.h"
 #include "control/policy/traffic_balancer.h"
 
@@ -81,6 +82,16 @@ class MoveScheduler {
   std::map<NodeId, NodeCapacity> capacities_;
 };
 
+// The limit of a rebalance applies to every learner. Rebuilds and reverts wait for learners too.
+bool has_urgent_learners(const ClusterView& view) {
+  if (view.get_metadata().formats.pending_revert) return true;
+  return std::ranges::any_of(list_evicted_nodes(view), [&](NodeId node) {
+    return std::ranges::any_of(view.list_groups(node), [&](GroupId group) {
+      return !view.get_metadata().find_assignment(group)->has_target(node);
+    });
+  });
+}
+
 }  // namespace
 
 std::vector<Move> balance_layout(const ClusterView& view, Layout& layout, BalancePass& pass) {
@@ -130,7 +141,7 @@ RebalanceStep plan_rebalance_step(const ClusterView& view) {
   // After a pause, the limit stays until the moves that had started are finished.
   if (!view.get_metadata().rebalance.is_running) {
     return {.pending_moves = view.balance.has_pending_moves ? nullptr : view.pending_moves,
-            .is_finished = !scheduler.has_learners()};
+            .is_finished = !scheduler.has_learners() || has_urgent_learners(view)};
   }
   std::vector<Move> pending_moves = view.pending_moves ? *view.pending_moves : plan_rebalance(view);
   RebalanceStep step;

@@ -25,8 +25,7 @@ def start_automatic_move(cluster):
 
 
 @pytest.mark.parametrize("has_automatic_move", [
-    False,
-    pytest.param(True, marks=[pytest.mark.bug(4940), pytest.mark.known_bug(4940)])])
+    False, pytest.param(True, marks=pytest.mark.bug(4940))])
 def test_rebuild_ignores_the_balancing_rate(start_fault_cluster, has_automatic_move):
     cluster = start_fault_cluster(4, 1, rack_count=1, shard_count=1, rereplication_delay="3s")
     create_filled_topic(cluster, "orders", [[1, 2, 4]])
@@ -34,13 +33,25 @@ def test_rebuild_ignores_the_balancing_rate(start_fault_cluster, has_automatic_m
         start_automatic_move(cluster)
     cluster.run_dev("kill", 4)
     wait_until(lambda: cluster.list_replicas(3, "orders"), "the start of the rebuild")
+    wait_until(lambda: cluster.list_members("orders") == [[1, 2, 3]], "the end of the rebuild")
+
+
+@pytest.mark.bug(4940)
+@pytest.mark.known_bug(4940)
+def test_rebuild_ignores_the_rate_of_a_running_command(start_fault_cluster):
+    cluster = start_fault_cluster(4, 1, rack_count=1, shard_count=1, rereplication_delay="3s")
+    create_filled_topic(cluster, "orders", [[1, 2, 4]])
+    create_filled_topic(cluster, "bulk", [[1, 2, 3]] * 4)
+    cluster.run_admin("rebalance", "start", "--rate=32KiB")
+    wait_until(lambda: cluster.list_replicas(4, "bulk"), "a move to node 4")
+    cluster.run_dev("kill", 4)
+    wait_until(lambda: cluster.list_replicas(3, "orders"), "the start of the rebuild")
     with check_symptom():
         wait_until(lambda: cluster.list_members("orders") == [[1, 2, 3]], "the end of the rebuild",
-                   timeout=10 if has_automatic_move else 60)
+                   timeout=10)
 
 
 @pytest.mark.bug(4941)
-@pytest.mark.known_bug(4941)
 def test_revert_ends_an_automatic_rebalance(start_fault_cluster):
     cluster = start_fault_cluster(4, 1, rack_count=1, shard_count=1)
     start_automatic_move(cluster)
@@ -48,6 +59,5 @@ def test_revert_ends_an_automatic_rebalance(start_fault_cluster):
     cluster.run_admin("upgrade", "revert", "--timeout=3s", expected_status=None)
     wait_until(lambda: {replica["format_version"] for replica in cluster.list_replicas(1, "bulk")}
                == {7}, "the start of the revert")
-    with check_symptom():
-        wait_until(lambda: not cluster.query_admin("rebalance", "status")["is_running"],
-                   "the end of the automatic rebalance", timeout=5)
+    wait_until(lambda: not cluster.query_admin("rebalance", "status")["is_running"],
+               "the end of the automatic rebalance")
