@@ -182,7 +182,7 @@ TEST_F(BatchFileTest, RevertLeavesOnlySegments) {
 }
 
 // Node 1 has one committed value in its batch file, and then several that no peer has received.
-// The other nodes have committed another value at the offset of the first of those.
+// A later view has abandoned those.
 class AbandonedBatches : public BatchFileTest {
  protected:
   AbandonedBatches() {
@@ -198,7 +198,6 @@ class AbandonedBatches : public BatchFileTest {
     EXPECT_TRUE(has_stored_value(1, kBatchFilePattern, abandoned_values.back()));
     connections.clear();
     cluster.run_for(2s);
-    append_values(1, 2);
     cluster.heal_links();
     cluster.wait_until_recovered();
   }
@@ -216,6 +215,7 @@ TEST_F(AbandonedBatches, AreNeverServedAndLeaveTheSegment) {
 }
 
 TEST_F(AbandonedBatches, DoNotReplaceAMissingSegment) {
+  append_values(1);
   cluster.stop_nodes({1});
   const std::vector<std::string> segments = list_files(1, ".3.segment");
   ASSERT_EQ(segments.size(), 2);
@@ -226,18 +226,10 @@ TEST_F(AbandonedBatches, DoNotReplaceAMissingSegment) {
   expect_values(1);
 }
 
-TEST_F(BatchFileTest, SalvagePrefersTheEntriesOfTheLogToAbandonedBatches) {
-  append_values(1);
-  cluster.wait_until([&] { return !list_files(1, ".3.segment").empty(); }, "the link");
-  cluster.cut_links({1}, {2, 3});
-  const std::string abandoned_value = make_value();
-  kafka::TestConnection connection = cluster.connect_to(1);
-  connection.send_request(make_append(abandoned_value));
-  cluster.run_for(2s);
-  ASSERT_TRUE(has_stored_value(1, ".segment", abandoned_value));
-  cluster.heal_links();
-  cluster.wait_until_recovered();
-  cluster.kill_nodes({1, 2, 3});
+TEST_F(AbandonedBatches, AreNotSalvaged) {
+  cluster.stop_nodes({1});
+  cluster.kill_nodes({2, 3});
+  ASSERT_TRUE(has_stored_value(1, ".segment", abandoned_values.front()));
   cluster.start_nodes({1});
   cluster.run_for(1s);
   const Json response =
