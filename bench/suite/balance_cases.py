@@ -156,9 +156,10 @@ def measure_phase(experiment: Experiment, cluster: UnevenCluster, label: str, ra
             compute_final_moved_size(cluster, before, after) / necessary_size, None),
         "rebalances": (len(report["events"]), None),
         "steady p99, ms": (steady_ms, None),
-        "p99 in rebalances / steady p99": (
-            report["affected"]["append_latency"]["p99_ms"] / steady_ms, ("<=", 2)),
     }
+    # It is null if no rebalance ran after the warm-up.
+    if affected_ms := report["affected"]["append_latency"]["p99_ms"]:
+        values["p99 in rebalances / steady p99"] = (affected_ms / steady_ms, ("<=", 2))
     for name, (value, target) in values.items():
         experiment.record_value(f"{label}: {name}", value, target)
 

@@ -131,7 +131,7 @@ Result<Json> set_pins(ClusterView& view, const Arguments& arguments, bool is_pin
                       "pins need format version {}; run `vrlog upgrade finalize` first",
                       get_first_version(Feature::kAutoBalance));
   }
-  const Json json{{"topic", topic->name}, {"partition_count", end_index - group.partition}};
+  Json json{{"topic", topic->name}, {"partition_count", end_index - group.partition}};
   MetadataDelta delta;
   for (; group.partition < end_index; ++group.partition) {
     Assignment assignment = *topic->partitions[group.partition];
