@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "base/experiment.h"
 #include "kafka/connection/connection.h"
 
 namespace vrlog::kafka {
@@ -91,7 +92,7 @@ class ShardServer final : public Server, public ConnectionOwner {
     on_detached_ = std::make_shared<DetachCallback>(std::move(on_connection));
     remaining_detachment_count_ =
         static_cast<std::size_t>(fraction * static_cast<double>(connections_.size()));
-    detachment_candidate_count_ = fraction < 1 ? kDetachmentCandidateCount : 1;
+    detachment_candidate_count_ = fraction < 1 && read_variant("VRX_TAILERS", 1) != 0 ? kDetachmentCandidateCount : 1;
     start_detachments();
   }
 

@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "base/experiment.h"
 #include "base/probe.h"
 #include "storage/wal_copies.h"
 #include "storage/wal_end_file.h"
@@ -270,6 +271,8 @@ void WalWriter::start_write(Queue& queue, std::size_t count) {
 
 // A copy never replaces that of a write that is not durable yet.
 bool WalWriter::can_copy_write(std::size_t size) const {
+  static const std::size_t max_size = read_variant("VRX_COPY", 128) * 1024;
+  if (size > max_size) return false;
   return wal_.has_copies && size <= options_.max_copied_write_size &&
          wal_.head + size - durable_position_ <= wal_.geometry.get_copy_area_size();
 }

@@ -7,6 +7,7 @@
 
 #include <array>
 
+#include "base/experiment.h"
 #include "base/log.h"
 #include "base/node_problem.h"
 #include "io/background_queue.h"
@@ -86,6 +87,7 @@ class EpollEventLoop final : public LinuxEventLoop {
   }
 
   void run_until_stopped() override {
+    if (read_variant("VRX_SLICE", 0) != 0) set_thread_class(ThreadClass::kUrgentLoop);
     busy_start_time_ = get_monotonic_time();
     while (!std::exchange(should_stop_, false)) run_iteration();
   }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/experiment.h"
 #include "base/probe.h"
 #include "storage/segment/batch_view.h"
 #include "storage/segment/segment_file.h"
@@ -63,6 +64,8 @@ void SharedTails::submit_query(GroupId group, const partition::FetchRequest& req
   Tail& tail = found->second;
   tail.next_queries.push_back({request, std::move(on_reply)});
   if (std::exchange(tail.has_query, true)) return;
+  static const bool should_defer = read_variant("VRX_DEFER", 1) != 0;
+  if (!should_defer) return start_query(found->first, tail);
   // The Fetch requests of one iteration share the query. has_query keeps the tail in tails_.
   loop_.defer_task(
       lifetime_.guard_callback([this, key = found->first] { start_query(key, tails_.at(key)); }));

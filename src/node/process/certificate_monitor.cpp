@@ -1,5 +1,6 @@
 #include "node/process/certificate_monitor.h"
 
+#include "base/experiment.h"
 #include "base/log.h"
 #include "base/node_problem.h"
 #include "io/linux/handshake_limiter.h"
@@ -43,7 +44,7 @@ Result<> check_certificate(const NodeConfig& config, const io::TlsContext& conte
 }  // namespace
 
 Result<io::LoopOptions> make_loop_options(const NodeConfig& config) {
-  io::LoopOptions options{.write_method = config.wal_write_method, .prioritizes_peers = true};
+  io::LoopOptions options{.write_method = config.wal_write_method, .prioritizes_peers = read_variant("VRX_PEERS", 1) != 0};
   if (!config.has_tls()) return options;
   constexpr std::size_t kMinHandshakeCount = 128;
   options.max_client_handshake_count = std::max<std::size_t>(
