@@ -64,6 +64,7 @@ By arithmetic the mean write then had about 70 KB, above the 32 KiB of a [copied
 The rows "None" and "B", and the two with one run, shared their rounds; so did all the others.
 
 - **Slices** raised the WAL's rounds from 514 to 938 a second, and lowered the TCP segments by 9%. The kept slice grows with the loop's other work, so that background jobs cannot starve clients.
+  That form was not timed, and neither were slices without earlier pacing at 130,000/s. Commit `ef7d4f69` has a switch for each kept change.
 - **Earlier pacing** costs latency where the target is decided. At 130,000/s, B had a p50 of 4.5 and 3.6 ms and a p99 of 12.5 and 10 ms, against 3.5 and 3.7, and 8.5 and 11.
 - **The allocation cache** left the allocator at 4.0% of the profile. Its cost is in blocks above 1 KiB, such as entries. Prefetching moved `dispatch_produce` from 2.4% to 1.9%.
 - **Copies of up to 128 KiB**, the size of the copy area, followed from this run and were not in it. They need no format. A node that writes 32 to 128 KiB a round now writes its WAL twice.

@@ -57,6 +57,8 @@ Its p99 is 0.27 to 0.43 ms above the append's, and the target allows 0.16. A rec
 **Half of the consumers' p99 was the generator's.** The second row changes no server code, so it is no gain of vrlog, and its faster consumers make the append's p99 worse: about 2 times that with one consumer, against a target of 1.5.
 Of the remaining 9 ms, 3 are the append and 5 are one turn of a node's 100 connections. The last row shortens that turn, and the appends pay for it, because the Fetch requests already take one of each node's two cores.
 
+A saturated loop now moves tailing consumers before producers, which keeps the appends on the shard and the Fetch requests on a frontend. **That change followed this run, and was not timed.**
+
 ## TLS, five replicas, 1 MB records and the Java client
 
 One run of the cases `security`, `five-replicas` and `megabyte-records` on `4104775b`. The generator's CPU is not counted.
