@@ -107,6 +107,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 ## Control plane and operations
 
 - [capacity-model](design/capacity-model.md): one model of disk space for every plan.
+- [automatic-balancing](design/automatic-balancing.md): when the cluster moves replicas and primaries by itself.
 - [mirror-completeness](design/mirror-completeness.md): what the mirror's exit status and a promotion prove.
 - [unsafe-defaults](design/unsafe-defaults.md): inputs and defaults that lost records or widened rights.
 - [topic-state](design/topic-state.md): declared fields for the state of a topic.
@@ -136,6 +137,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [volumes](design/volumes.md): several disks in a node, and the old-disk rules for each.
 - [shard-count](design/shard-count.md): changing the shard count without a refill.
 - [fleet-roll](design/fleet-roll.md): a roll as replicated state.
+- [restart-waves](design/restart-waves.md): the order and the pace of permits in a large cluster.
 - [new-addresses](design/new-addresses.md): nodes that return with another IP address.
 - [bug-4950](bugs/bug-4950-roll-back-loses-the-previous-build.md), [bug-5952](bugs/bug-5952-drain-hides-a-crash.md): a roll-back that skipped a node, and a drain that hid a crash.
 

@@ -62,6 +62,9 @@ class File {
   virtual Result<> set_size(std::uint64_t size) = 0;
   // Allocates the first size bytes. A reflink copy on XFS does not share them.
   virtual Result<> allocate_space(std::uint64_t size) { return set_size(size); }
+  // Frees the first size bytes, which then read as zeros. A crash can undo any part of that. It
+  // fails if the file has a second name, or if the file system has no holes.
+  virtual Result<> deallocate_prefix(std::uint64_t size) = 0;
   virtual Result<std::uint64_t> get_size() = 0;
   // Returns the first position at which a write needs disk space.
   virtual Result<std::uint64_t> find_first_hole() { return get_size(); }
@@ -95,6 +98,9 @@ class Disk {
   // Atomically swaps two files of different directories. A sync of the directory of second makes it
   // durable. Returns kUnavailable if the file system cannot do that.
   virtual Result<> exchange_paths(const std::string& first, const std::string& second) = 0;
+  // Gives a file a second name, which a sync of its directory makes durable. Returns kUnavailable
+  // if the file system cannot do that.
+  virtual Result<> link_path(const std::string& from, const std::string& to) = 0;
   // Removes a file or an empty directory.
   virtual Result<> remove_path(const std::string& path) = 0;
   virtual Result<> create_directory(const std::string& path) = 0;

@@ -116,6 +116,13 @@ class LinuxDisk final : public Disk {
     return check_status(status, "exchange", second);
   }
 
+  Result<> link_path(const std::string& from, const std::string& to) override {
+    const int status = ::link(from.c_str(), to.c_str());
+    if (status != 0 && (errno == EPERM || errno == EOPNOTSUPP || errno == ENOSYS || errno == EXDEV))
+      return make_error(ErrorCode::kUnavailable, "path={} cannot be a hard link", to);
+    return check_status(status, "link", to);
+  }
+
   Result<> remove_path(const std::string& path) override { return remove_path_gradually(path); }
 
   Result<> create_directory(const std::string& path) override {
@@ -219,6 +226,16 @@ Result<> LinuxFile::allocate_space(std::uint64_t size) {
   const int error_number = ::posix_fallocate(descriptor_.get(), 0, static_cast<off_t>(size));
   if (error_number != 0) return make_system_error("allocate", path_, error_number);
   return {};
+}
+
+Result<> LinuxFile::deallocate_prefix(std::uint64_t size) {
+  struct stat status{};
+  TRY(check_status(::fstat(descriptor_.get(), &status), "stat", path_));
+  if (status.st_nlink > 1)
+    return make_error(ErrorCode::kUnavailable, "path={} has another hard link", path_);
+  return check_status(::fallocate(descriptor_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0,
+                                  static_cast<off_t>(size)),
+                      "punch a hole in", path_);
 }
 
 Result<std::uint64_t> LinuxFile::get_size() {
