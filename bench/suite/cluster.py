@@ -198,5 +198,5 @@ class VrlogCluster(Cluster):
         """Returns the Unix time and the fields of each line of the node's log with that event."""
         lines = (self.directory / f"node-{node_id}/node.log").read_text().splitlines()
         events = (dict(field.split("=", 1) for field in shlex.split(line) if "=" in field)
-                  for line in lines if f" event={event} " in line)
+                  for line in lines if f" event={event} " in f"{line} ")
         return [(datetime.fromisoformat(fields["time"]).timestamp(), fields) for fields in events]
