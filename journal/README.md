@@ -11,6 +11,8 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 ## Measurements
 
 - [where-the-time-goes](measurements/where-the-time-goes.md): a roll of 426 servers under load, stage by stage, beside its limit.
+- [where-the-time-goes-2](measurements/where-the-time-goes-2.md): the same run with permits by waves.
+- [latency-budget](measurements/latency-budget.md): each hop of one append.
 - [cost-of-fixes-1.6](measurements/cost-of-fixes-1.6.md): latency, CPU, throughput and stalls of the fixes in 1.6.0, against 1.5.0.
 - [default-clients-beside-kafka](measurements/default-clients-beside-kafka.md): errors, duplicates and inversions of stock producers in drains, crashes and returns.
 - [append-path-1.6](measurements/append-path-1.6.md): one flush, reads without a barrier and shared tails, against 1.5.0.
@@ -66,7 +68,8 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [retention-clock](design/retention-clock.md): record ages that no clock jump changes.
 - [one-flush](design/one-flush.md): one flush before the acknowledgement, and the design that lost.
 - [record-rounds](design/record-rounds.md): the durable record of a view change in one round.
-- [write-once](design/write-once.md): writing large batches once, which is not built.
+- [write-once](design/write-once.md): writing large batches once, in files that become segments.
+- [single-records](design/single-records.md): the cost of one record a request.
 - [log-compaction](design/log-compaction.md): compaction as a committed command.
 
 ## Latency, throughput and memory
@@ -152,6 +155,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [deterministic-gate](design/deterministic-gate.md): idle nodes, strict expected failures and ported scenarios.
 - [ci-stages](design/ci-stages.md): stages in sequence, and a cache for clang-tidy.
 - [restored-tests](design/restored-tests.md): tests that had been weakened.
+- [ci-schedule](design/ci-schedule.md): the order of the stages of CI, and what made it fail at random.
 - [whole-node-simulation](design/whole-node-simulation.md): what the simulator checks, and how it aims its faults.
 - [regression-scenarios](design/regression-scenarios.md): scripts instead of regression seeds.
 - [independent-check](measurements/independent-check.md): the fault tests, the defects that they found, and their soaks.
