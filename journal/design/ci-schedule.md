@@ -2,7 +2,7 @@
 
 ## Problem
 
-A run took 1,921 to 2,151 s on 32 cores, against a target of 1,200 s, and one run failed in two tests although the code was right.
+A run took 1,921 to 2,151 s on 32 cores, against a target of 1,200 s, and one run failed in two tests although the code was right. [ci-stages](ci-stages.md) has the earlier order.
 
 ## Duration
 
