@@ -52,3 +52,33 @@ for each record. Three to six saved pages add up to 4 KiB each.
 | The others | Fixed, each with a test. 539 changed only the simulator. |
 
 One promise is narrower: a sealed partition now acknowledges the retry of a batch that every salvage has, which the fix of 259 needs.
+
+## Changes since `4104775b`
+
+Another model that wrote none of them read every changed test, harness file and CI file up to `d941aadd`. It ran no changed test. No test file was deleted, and no
+invariant of the simulator was relaxed. All 97 mutation patches still apply. Files that are not named here only gained tests or moved code.
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| Expected failures that are now plain tests: 458, 4751, 4920, 4965, 5963, 5974 | Stricter | Each asserts the former symptom's absence. 458 allows 15 s for the handover first. 4920 keeps an expected failure below format 6. |
+| `test_revert_race.py` | Replaced with reason | It no longer repeats until the race occurs. `LateRevertBlocker.*` has the race and the finalize of 4973, deterministically. |
+| `test_handshake_memory.py` | **Weaker** | It sets `MALLOC_ARENA_MAX=1`, which no deployment does, after the default allocator once took 17 MiB of a budget of 16. That cause is a guess. The old form would fail at random. A second case with the default allocator and its own limit would restore most of it. |
+| The rollback of a divergent build, in format 5 instead of 6 | **Narrower** | The old size check was wrong in format 6, but the repair is no longer tested there. To restore it, run both formats, and compare `stored_bytes` only in format 5. |
+| CI: three fixed mutations, and fixed seeds for property tests and fuzzers | **Weaker over time** | One run has the same budget, but the other 94 mutations now run only in `make test-mutations`, and the property tests never get new inputs. |
+| CI: stages beside each other, and more workers | As strict | Every stage still runs and sets the exit status. |
+| The simulator uses batch files in 5 of 11 seeds | **Weaker in two respects** | Their `transfer_rate` is 16 times higher, after a seed ran out of time; each entry is about 14 times larger there. They also force the newest format, so 22% of the seeds draw their format instead of 40%, with the same seed count. |
+| The simulator's new faults: automatic balancing, and damage in batch files | Stricter | The observer also checks entries that the WAL only refers to. `finalize_after_revert` remains, so the simulator would not notice a return of 4751. |
+| `Permits.LimitTheRateOfUpgrades` is deleted | Replaced with reason | The rate no longer exists. `PermitWindowTest.*` checks exact counts and the exemption of a drain. |
+| `GroupTimersTest` | **Slightly weaker** | Its four timers no longer cross the end of a batch. It needs more than the 16 steps of a simulated slice. |
+| The clone of five, `UnreportedMember`, the damaged value, and the two tests that revert before their topic exists | As strict | Only their set-up changed. |
+| Three mirror tests that now run in format 7, `test_lost_records_block_no_roll`, the retry in `initialize_producer`, and the dirty ratio | As strict | They follow changed behavior, which has its own assertions. |
+| Seeds split among tests in `crash_test.cpp` and `vsr_test` | Stricter | The seeds are the same, and the check of the probes runs again. |
+
+| New limit | Verdict |
+|---|---|
+| 1913 | A real loss, with an expected failure. The argument holds for as long as a saved witness counts, so this loss is the price of that feature. |
+| 243 | A wrong answer after `--force`, with an expected failure. The argument holds. |
+| 5976 | It has an expected failure, and the argument holds. The fence that causes it is this implementation's choice. |
+| An old retry of a wholly compacted batch | The argument holds. `Compaction.FindsTheOriginalOfAnOldRetryAmongItsRemainingRecords` asserts the retriable error. |
+| The rest of 5974 | **Not a limit by the rule.** It has no test, and a fix exists that costs 500 ms at each start. It loses nothing. |
+| 507 | **Not shown to be a limit.** No test shows the stall, and its cause was never traced. It loses nothing. |
