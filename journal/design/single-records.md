@@ -64,19 +64,34 @@ By arithmetic the mean write then had about 70 KB, above the 32 KiB of a [copied
 The rows "None" and "B", and the two with one run, shared their rounds; so did all the others.
 
 - **Slices** raised the WAL's rounds from 514 to 938 a second, and lowered the TCP segments by 9%. The kept slice grows with the loop's other work, so that background jobs cannot starve clients.
-  That form was not timed, and neither were slices without earlier pacing at 130,000/s. Commit `ef7d4f69` has a switch for each kept change.
 - **Earlier pacing** costs latency where the target is decided. At 130,000/s, B had a p50 of 4.5 and 3.6 ms and a p99 of 12.5 and 10 ms, against 3.5 and 3.7, and 8.5 and 11.
 - **The allocation cache** left the allocator at 4.0% of the profile. Its cost is in blocks above 1 KiB, such as entries. Prefetching moved `dispatch_produce` from 2.4% to 1.9%.
-- **Copies of up to 128 KiB**, the size of the copy area, followed from this run and were not in it. They need no format. A node that writes 32 to 128 KiB a round now writes its WAL twice.
+- **Copies of up to 128 KiB**, the size of the copy area, followed from this run, and are timed below. They need no format. A node that writes 32 to 128 KiB a round now writes its WAL twice.
 
 Reading with `MSG_PEEK` would avoid the bare ACK that `recv` sends after two unanswered requests, which was 3 to 5% of profiles on a loaded machine. It needs a second system call for every read, and was not built.
+
+## The kept code
+
+Commit `ef7d4f69` has a switch for each kept change. Three alternating runs of 2 s on another guest, whose roofline was 6.1 us:
+
+| | 130,000/s: p50, ms | p99, ms | 190,000/s: p50, ms | p99, ms | Closed loop, thousands/s |
+|---|---|---|---|---|---|
+| All off | 3.4, 4.5, 4.2 | 10.4, 10.8, 9.5 | 6.3, 9.0, 8.7 | 13.6, 18.4, 16.6 | 255, 209, 225 |
+| Slices | 4.0, 4.4, 4.3 | 10.9, 10.4, 10.4 | 5.8, 7.8, 8.2 | 14.7, 15.4, 16.6 | Not run |
+| And copies of 128 KiB | 3.9, 5.0, 3.6 | 8.8, 13.4, 9.7 | 5.8, 8.2, 7.2 | 12.7, 19.5, 16.6 | 273, 226, 242 |
+
+**The rate at p99 <= 10 ms did not move: it is about 130,000/s, or 13% of that roofline.** The closed loop gained 7 to 8% in each round, the p50 at 190,000/s fell by 8 to 18%, and CPU at 130,000/s by 4 to 6%.
+That is less than the fixed slices gained above. One profile had 581 WAL rounds a second, so the growth of the slice probably gives most of it back.
+
+**My guess about the end block was not confirmed.** The larger copies have no gain beyond the spread, and encoding them takes 1.9% of the profile.
 
 ## Why not 45%
 
 346,000 appends/s leave 17.3 us for each. **The socket calls alone take 13.7 us**, 1.8 times the roofline's 7.8, and all kernel work takes 15.7. With no user code at all and no idle time,
 the nodes would reach 50% of the roofline. With the busiest node at 36% of the skewed load, that is 46%, and a p99 of 10 ms needs idle time.
 
-The roofline's server answers 168 warm connections of one busy client. Here a send runs the receiver's TCP code for one of 1,008 sockets, and wakes one of 17 generator threads; I did not separate the two.
+The roofline's server answers 168 warm connections of one busy client. Here a send runs the receiver's TCP code for one of 1,008 sockets, and wakes one of 17 generator threads.
+A profile of `ef7d4f69` gives 4.2 us for waking the receiver, 3.9 for its TCP code, 3.5 for the send itself and 2.1 for the receive. The first two, 29% of the node's CPU, run on the other machine in a real deployment.
 Each connection carries a request every 5 ms, so within 10 ms few requests can share a call. The same nodes take 750,000 appends/s when five requests [arrive together](client-scheduling.md).
 
 A node that leads 190,000 single records a second needs 5.1 cores at this cost, of which 2.6 are socket calls that frontends can share. That was not run.

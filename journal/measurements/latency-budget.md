@@ -57,7 +57,17 @@ Its p99 is 0.27 to 0.43 ms above the append's, and the target allows 0.16. A rec
 **Half of the consumers' p99 was the generator's.** The second row changes no server code, so it is no gain of vrlog, and its faster consumers make the append's p99 worse: about 2 times that with one consumer, against a target of 1.5.
 Of the remaining 9 ms, 3 are the append and 5 are one turn of a node's 100 connections. The last row shortens that turn, and the appends pay for it, because the Fetch requests already take one of each node's two cores.
 
-A saturated loop now moves tailing consumers before producers, which keeps the appends on the shard and the Fetch requests on a frontend. **That change followed this run, and was not timed.**
+A saturated loop now moves tailing consumers before producers, which keeps the appends on the shard and the Fetch requests on a frontend.
+Three alternating runs of `ef7d4f69`, on another guest:
+
+| 100 consumers | Append p50, ms | Append p99, ms | Consumers' p99, ms |
+|---|---|---|---|
+| No change of the server | 1.66, 1.71, 2.08 | 2.62, 3.04, 4.29 | 9.2, 9.2, 12.7 |
+| Client slices and shared queries | 1.76, 1.94, 2.17 | 2.88, 3.39, 3.84 | 9.0, 9.6, 10.4 |
+| **And consumers move first** | **1.23, 1.22, 1.10** | **2.17, 2.21, 1.89** | 9.6, 9.7, 9.0 |
+| The same with one consumer, and skewed keys | 1.05, 1.02, 0.91 | 1.84, 1.68, 1.55 | 2.3, 2.1, 1.9 |
+
+The ratio of the append p99s is 1.18 to 1.32, within the target of 1.5. With one consumer the changes gain nothing: without them, p50 was 1.02, 1.00 and 1.04 ms, and CPU 272 to 277 us against 276 to 287.
 
 ## TLS, five replicas, 1 MB records and the Java client
 
