@@ -24,7 +24,8 @@ control::TrafficReport TrafficAverage::make_report() const {
   rates.reserve(rates_.size());
   for (const auto& [group, rate] : rates_) rates.emplace_back(std::llround(rate), group);
   const std::size_t listed_count = std::min(rates.size(), control::TrafficReport::kMaxGroupCount);
-  std::ranges::nth_element(rates, rates.begin() + listed_count, std::greater{});
+  // The order of rates_ differs between runs, and must not reach the report.
+  std::ranges::partial_sort(rates, rates.begin() + listed_count, std::greater{});
   control::TrafficReport report;
   for (const auto& [rate, group] : rates) {
     if (report.busiest_groups.size() < listed_count) {
