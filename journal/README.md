@@ -36,6 +36,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [catch-up-without-wal-reads](design/catch-up-without-wal-reads.md): where a donor reads committed entries.
 - [request-routing](design/request-routing.md): forwarding without repeating or reordering.
 - [idle-replicas](design/idle-replicas.md): the CPU of idle groups, and view changes under overload.
+- [iteration-budget](design/iteration-budget.md): work over all groups as background jobs.
 - [large-state](design/large-state.md): checkpoints and digests of many producers and groups without stalls.
 
 ## Old disks and forks

@@ -102,8 +102,10 @@ def test_release_that_needs_an_unfinalized_format(start_release):
     cluster.finish_and_verify()
 
 
+@pytest.mark.parametrize("format_version", [5, 6])
 @pytest.mark.parametrize("wrong_nodes", [[1], [1, 2]], ids=["minority", "majority"])
-def test_rollback_restores_state_that_a_build_derived_differently(start_release, wrong_nodes):
+def test_rollback_restores_state_that_a_build_derived_differently(start_release, wrong_nodes,
+                                                                  format_version):
     def get_stored_size():
         return cluster.list_partitions("lines")[0]["stored_bytes"]
 
@@ -117,8 +119,7 @@ def test_rollback_restores_state_that_a_build_derived_differently(start_release,
                 and all(item["leader"] == item["replicas"][0] for item in partitions))
 
     binary = get_defective_build("divergent")
-    # From format 6, stored_bytes can be the size of the compressed files, not the state's count.
-    cluster = start_release(PREVIOUS_RELEASE, format_version=5)
+    cluster = start_release(PREVIOUS_RELEASE, format_version=format_version)
     # The repair needs one member that has only run the build to which the others return.
     if 2 not in wrong_nodes:
         cluster.roll_nodes(VRLOG, 3)
@@ -140,7 +141,8 @@ def test_rollback_restores_state_that_a_build_derived_differently(start_release,
     wait_until(lambda: not list_mismatches(), "equal digests")
     for node_ids in ([1, 2, 3], [2, 3, 1], [3, 1, 2]):
         cluster.move_partition(0, node_ids, "lines")
-        assert get_stored_size() == 2 * batch_size
+        # From format 6, stored_bytes can be the size of the compressed files instead.
+        assert format_version >= 6 or get_stored_size() == 2 * batch_size
     cluster.roll_nodes(VRLOG)
     cluster.change_format("finalize", get_newest_format())
     cluster.finish_and_verify()
