@@ -86,8 +86,33 @@ class Compaction : public testing::Test {
     cluster.call_admin(1, "topic.alter", {{"name", name}, {"config", config}});
   }
 
-  FaultCluster cluster{make_options()};
+  explicit Compaction(const FaultClusterOptions& options = make_options()) : cluster(options) {}
+
+  FaultCluster cluster;
 };
+
+// Checkpoints carry the records, so none of them has synced the replica's directories.
+class CompactionOfCarriedRecords : public Compaction {
+ protected:
+  CompactionOfCarriedRecords() : Compaction(make_carrying_options()) {}
+
+  static FaultClusterOptions make_carrying_options() {
+    FaultClusterOptions options = make_options();
+    options.node_options.storage.min_carrying_replica_count = 1;
+    return options;
+  }
+};
+
+TEST_F(CompactionOfCarriedRecords, FirstRangeFileSurvivesAPowerLoss) {
+  cluster.create_topic("new", {{1, 2, 3}}, make_options().topic_config);
+  append_texts(1, {"a=1", "b=1", "c=1"}, "new");
+  // The command that names the file causes a checkpoint, which syncs the directories.
+  ASSERT_TRUE(cluster.world.run_until([&] { return !read_range_files(1).empty(); }));
+  const std::map<std::string, Buffer> files = read_range_files(1);
+  cluster.get_node(1).machine.get_options().power_loss_mode = environment::PowerLossMode::kDropAll;
+  cluster.power_off_nodes({1});
+  EXPECT_TRUE(read_range_files(1) == files);
+}
 
 TEST_F(Compaction, KeepsAKeyDeletedOnAMemberThatMissedItsTombstone) {
   append_texts(1, {"deleted=1", "kept=1", "other=1"});

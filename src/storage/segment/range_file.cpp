@@ -7,6 +7,7 @@
 
 #include "base/checksum.h"
 #include "storage/files.h"
+#include "storage/replica_files.h"
 
 namespace vrlog::storage {
 namespace {
@@ -225,7 +226,11 @@ Result<> publish_range_file(io::Disk& disk, const RangeFileName& name) {
   if (cursor.is_damaged() || checksum != name.file.checksum)
     return make_error(ErrorCode::kCorruption, "{} fails its checksum", name.get_copy_path());
   TRY(disk.rename_path(name.get_copy_path(), name.get_path()));
-  return disk.sync_directory(name.directory);
+  TRY(disk.sync_directory(name.directory));
+  // While checkpoints carry a replica's records, nothing else makes its directories durable.
+  const std::string replica_path = get_parent_path(name.directory);
+  TRY(disk.sync_directory(replica_path));
+  return disk.sync_directory(get_parent_path(replica_path));
 }
 
 }  // namespace vrlog::storage
