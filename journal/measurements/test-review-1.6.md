@@ -55,8 +55,8 @@ One promise is narrower: a sealed partition now acknowledges the retry of a batc
 
 ## Changes since `4104775b`
 
-Another model that wrote none of them read every changed test, harness file and CI file up to `d941aadd`. It ran no changed test. No test file was deleted, and no
-invariant of the simulator was relaxed. All 97 mutation patches still apply. Files that are not named here only gained tests or moved code.
+Another model that wrote none of them read every changed test, harness file and CI file up to `c15701cc`. It ran no changed test. No test file was deleted, and no
+invariant of the simulator was relaxed. All 98 mutation patches still apply. Files that are not named here only gained tests or moved code.
 
 | Change | Verdict | Evidence |
 |---|---|---|
@@ -64,7 +64,7 @@ invariant of the simulator was relaxed. All 97 mutation patches still apply. Fil
 | `test_revert_race.py` | Replaced with reason | It no longer repeats until the race occurs. `LateRevertBlocker.*` has the race and the finalize of 4973, deterministically. |
 | `test_handshake_memory.py` | **Weaker** | It sets `MALLOC_ARENA_MAX=1`, which no deployment does, after the default allocator once took 17 MiB of a budget of 16. That cause is a guess. The old form would fail at random. A second case with the default allocator and its own limit would restore most of it. |
 | The rollback of a divergent build, in format 5 instead of 6 | **Narrower** | The old size check was wrong in format 6, but the repair is no longer tested there. To restore it, run both formats, and compare `stored_bytes` only in format 5. |
-| CI: three fixed mutations, and fixed seeds for property tests and fuzzers | **Weaker over time** | One run has the same budget, but the other 94 mutations now run only in `make test-mutations`, and the property tests never get new inputs. |
+| CI: three fixed mutations, and fixed seeds for property tests and fuzzers | **Weaker over time** | One run has the same budget, but the other 95 mutations now run only in `make test-mutations`, and the property tests never get new inputs. |
 | CI: stages beside each other, and more workers | As strict | Every stage still runs and sets the exit status. |
 | The simulator uses batch files in 5 of 11 seeds | **Weaker in two respects** | Their `transfer_rate` is 16 times higher, after a seed ran out of time; each entry is about 14 times larger there. They also force the newest format, so 22% of the seeds draw their format instead of 40%, with the same seed count. |
 | The simulator's new faults: automatic balancing, and damage in batch files | Stricter | The observer also checks entries that the WAL only refers to. `finalize_after_revert` remains, so the simulator would not notice a return of 4751. |
@@ -72,6 +72,7 @@ invariant of the simulator was relaxed. All 97 mutation patches still apply. Fil
 | `GroupTimersTest` | **Slightly weaker** | Its four timers no longer cross the end of a batch. It needs more than the 16 steps of a simulated slice. |
 | The clone of five, `UnreportedMember`, the damaged value, and the two tests that revert before their topic exists | As strict | Only their set-up changed. |
 | Three mirror tests that now run in format 7, `test_lost_records_block_no_roll`, the retry in `initialize_producer`, and the dirty ratio | As strict | They follow changed behavior, which has its own assertions. |
+| `Trim.WaitsForSpaceForTheCopy` expects a hole in format 7 | As strict | It checks the records, the freed space and that no copy remains. Formats 2 and 3 still check the wait. |
 | Seeds split among tests in `crash_test.cpp` and `vsr_test` | Stricter | The seeds are the same, and the check of the probes runs again. |
 
 | New limit | Verdict |
