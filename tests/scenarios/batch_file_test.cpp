@@ -265,6 +265,9 @@ TEST_F(SingleBatchFile, BootReadsTheSegmentIfTheOtherNameIsMissing) {
   cluster.get_files(1).remove_tree(list_files(1, kBatchFilePattern).at(0));
   cluster.start_nodes({1});
   expect_values(1);
+  EXPECT_EQ(list_files(1, kBatchFilePattern).size(), 1);
+  restart_nodes({1});
+  expect_values(1);
 }
 
 TEST_F(SingleBatchFile, LostWriteIsNotSilent) {

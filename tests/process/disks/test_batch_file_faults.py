@@ -89,7 +89,6 @@ def test_lower_retention_frees_a_segment_prefix_while_the_writer_is_paused(start
 
 
 @pytest.mark.bug(1952)
-@pytest.mark.known_bug(1952)
 def test_entries_restored_from_the_segment_survive_a_second_crash(start_fault_cluster):
     cluster = start_single_node(start_fault_cluster)
     for _ in range(MAX_ATTEMPT_COUNT):
