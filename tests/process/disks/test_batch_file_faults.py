@@ -2,13 +2,14 @@
 
 import contextlib
 import random
+import resource
 import shutil
 import time
 
 import pytest
 from confluent_kafka import Producer
 
-from harness.commands import wait_until
+from harness.commands import run_command, wait_until
 from harness.faults import node_faults
 from harness.symptoms import check_symptom
 
@@ -107,3 +108,22 @@ def test_entries_restored_from_the_segment_survive_a_second_crash(start_fault_cl
         assert result.returncode == 0, result.stderr
         if paths and is_before_checkpoint:
             break
+
+
+@pytest.mark.bug(4954)
+def test_batch_files_stay_within_the_descriptor_reserve(start_fault_cluster):
+    descriptor_limit, partition_count = 256, 24
+    cluster = start_fault_cluster(1, partition_count, 1, config={"segment.bytes": "1GiB"},
+                                  **{**SETTINGS, "wal_size": "128MiB"})
+    cluster.run_dev("stop", 1)
+    cluster.run_dev("start", 1, preexec_fn=lambda: resource.setrlimit(
+        resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit)))
+    cluster.wait_until_recovered()
+    producer = Producer({"bootstrap.servers": cluster.bootstrap, "enable.idempotence": True})
+    for _ in range(6):
+        for partition in range(partition_count):
+            producer.produce("events", random.randbytes(VALUE_SIZE), partition=partition)
+        assert producer.flush(120) == 0
+    descriptors = run_command("ls", "-l", f"/proc/{cluster.get_pid(1)}/fd",
+                              expected_status=None).stdout
+    assert descriptors.count("/batches-") <= descriptor_limit // 16
