@@ -5,6 +5,7 @@ namespace vrlog::node {
 void store_mirror_lag(const MirrorLag& lag, nlohmann::json& progress) {
   nlohmann::json& json = progress["lag"] = {{"record_count", lag.record_count},
                                             {"is_source_growing", lag.is_source_growing},
+                                            {"source_partition_count", lag.source_partition_count},
                                             {"promotion_count", lag.promotion_count},
                                             {"session_id", lag.session_id},
                                             {"comparison_number", lag.comparison_number}};
@@ -16,6 +17,7 @@ std::optional<MirrorLag> load_mirror_lag(const nlohmann::json& progress) {
     const nlohmann::json& json = progress.at("lag");
     MirrorLag lag{.record_count = json.at("record_count"),
                   .is_source_growing = json.at("is_source_growing"),
+                  .source_partition_count = json.at("source_partition_count"),
                   .promotion_count = json.at("promotion_count"),
                   .session_id = json.at("session_id"),
                   .comparison_number = json.at("comparison_number")};
@@ -26,5 +28,7 @@ std::optional<MirrorLag> load_mirror_lag(const nlohmann::json& progress) {
     return std::nullopt;
   }
 }
+
+void erase_mirror_lag(nlohmann::json& progress) { progress.erase("lag"); }
 
 }  // namespace vrlog::node

@@ -15,8 +15,10 @@ inline constexpr const char* kMirrorProgressGroup = "vrlog-mirror";
 struct MirrorLag {
   // The source's offsets beyond the copy, at the mirror's last comparison.
   std::int64_t record_count = 0;
-  // The source's end had moved since the previous comparison.
+  // The source's end had moved since the previous comparison, or that was too recent to show it.
   bool is_source_growing = false;
+  // The target may not have all of these partitions yet.
+  std::uint32_t source_partition_count = 0;
   // Only a following mirror sets it. Its next comparison is overdue from then on.
   std::optional<WallTime> expiry_time;
   // That of the topic. The lag is obsolete once it has changed.
@@ -29,5 +31,6 @@ struct MirrorLag {
 void store_mirror_lag(const MirrorLag& lag, nlohmann::json& progress);
 // Returns no value if progress has none, like that of a mirror before release 1.6.0.
 std::optional<MirrorLag> load_mirror_lag(const nlohmann::json& progress);
+void erase_mirror_lag(nlohmann::json& progress);
 
 }  // namespace vrlog::node

@@ -23,6 +23,8 @@ Result<bool> check_mirror_lag(const control::Topic& topic, const kafka::OffsetsR
   if (progress.error != kafka::protocol::kNoError)
     return make_refusal(true, "the coordinator of the mirror's progress did not answer");
   std::uint64_t missing_count = 0;
+  std::size_t partition_count = topic.partitions.size();
+  std::size_t compared_count = 0;
   bool is_source_growing = false;
   bool is_following = false;
   bool is_overdue = false;
@@ -32,6 +34,8 @@ Result<bool> check_mirror_lag(const control::Topic& topic, const kafka::OffsetsR
     const std::optional<MirrorLag> lag =
         load_mirror_lag(Json::parse(commit.metadata, nullptr, /*allow_exceptions=*/false));
     if (!lag || lag->promotion_count != topic.state.promotion_count) continue;
+    partition_count = std::max<std::size_t>(partition_count, lag->source_partition_count);
+    ++compared_count;
     missing_count += lag->record_count;
     is_source_growing |= lag->is_source_growing;
     is_following |= lag->expiry_time.has_value();
@@ -48,6 +52,11 @@ Result<bool> check_mirror_lag(const control::Topic& topic, const kafka::OffsetsR
     return make_refusal(
         is_transient,
         fmt::format("it lacked {} records at the mirror's last comparison", missing_count));
+  }
+  if (compared_count < partition_count) {
+    return make_refusal(
+        is_transient, fmt::format("{} of {} partitions have no current comparison with the source",
+                                  partition_count - compared_count, partition_count));
   }
   if (is_source_growing) {
     return make_refusal(is_transient,
@@ -80,8 +89,7 @@ void TopicPromoter::query_progress(CallIterator call) {
   const std::shared_ptr<const control::ClusterMetadata> metadata = shard.get_view().metadata;
   const control::Topic* topic = metadata->find_topic(call->arguments.at("name").get<std::string>());
   const control::Topic* const coordinators = metadata->find_topic(kConsumerGroupTopic);
-  if (topic == nullptr || coordinators == nullptr ||
-      topic->state.mirror_state != control::MirrorState::kTarget)
+  if (topic == nullptr || topic->state.mirror_state != control::MirrorState::kTarget)
     return finish_call(call, {});
   auto on_progress = [this, call, metadata, topic](const kafka::OffsetsResponse& progress) {
     const Result<bool> is_recent =
@@ -94,6 +102,8 @@ void TopicPromoter::query_progress(CallIterator call) {
       call->timer = shards_.loop.create_timer([this, call] { query_progress(call); });
     call->timer->start_timer(kPollInterval);
   };
+  // No offset was ever committed.
+  if (coordinators == nullptr) return on_progress({});
   kafka::send_query(
       shard.get_router(), metadata->formats.level,
       kafka::get_coordinator_partition(kMirrorProgressGroup, coordinators->partitions.size()), {},

@@ -11,8 +11,8 @@
 
 namespace vrlog::node {
 
-// topic.promote. Without `force`, it is refused if the stored MirrorLag of a partition shows that
-// the source has, or may have, records that the target lacks. Beside a following mirror, it waits
+// topic.promote. Without `force`, it is refused unless each partition has a stored MirrorLag which
+// shows that the target has all records of the source. Beside a following mirror, it waits
 // for a comparison that has begun after the call.
 class TopicPromoter {
  public:

@@ -38,6 +38,7 @@ std::vector<Change> list_changes() {
   const Call request_permit{"permit.request", R"({"node_id":4,"build_id":"new"})"};
   const Call pin{"partition.pin", R"({"topic":"events"})"};
   const Call unpin{"partition.unpin", R"({"topic":"events"})"};
+  const Call promote{"topic.promote", R"({"name":"events","force":true})"};
   const Call start_rebalance{"rebalance.start"};
   const Call start_upgrade{"upgrade.start", R"({"release":"new"})"};
   constexpr FormatVersion kRollVersion = get_first_version(Feature::kFleetRolls);
@@ -53,7 +54,7 @@ std::vector<Change> list_changes() {
        {"topic.delete", R"({"name":"@deleted:events:16","purge":true})"},
        {{"topic.delete", events}}},
       {{"topic.demote", events}, alter},
-      {{"topic.promote", events}, alter, {{"topic.demote", events}}},
+      {promote, alter, {{"topic.demote", events}}},
       {{"partition.move", R"({"topic":"events","partition":0,"nodes":[4,3,2]})"},
        {"partition.move", R"({"topic":"events","partition":0,"nodes":[4,2,1]})"}},
       {pin, unpin, {}, get_first_version(Feature::kAutoBalance)},
@@ -209,20 +210,20 @@ std::vector<Change> list_processes() {
   const std::string events = R"({"name":"events"})";
   const std::string node = R"({"node_id":4})";
   const std::string rack = R"({"rack":"rack-3"})";
-  return {
-      make_change({"node.drain", node}, {"rack.undrain", rack}),
-      make_change({"rack.drain", rack}, {"node.undrain", node}),
-      make_change({"node.decommission", node}, {"rack.undrain", rack}),
-      make_change({"rack.decommission", rack}, {"node.undrain", node}),
-      make_change({"topic.demote", events}, {"topic.promote", events}),
-      make_change({"topic.promote", events}, {"topic.demote", events}, {{"topic.demote", events}}),
-      make_change({"partition.move", R"({"topic":"events","partition":0,"nodes":[4,3,2]})"},
-                  {"partition.move", R"({"topic":"events","partition":0,"nodes":[4,2,1]})"}),
-      make_change({"cluster.set_control_nodes", R"({"control_nodes":[1,2,4]})"},
-                  {"cluster.set_control_nodes", R"({"control_nodes":[1,2,3]})"}),
-      make_change({"upgrade.finalize", R"({"format_version":6})"},
-                  {"upgrade.revert", R"({"format_version":5})"}),
-      make_change({"upgrade.revert", R"({"format_version":4})"}, {"upgrade.finalize"})};
+  const Call promote{"topic.promote", R"({"name":"events","force":true})"};
+  return {make_change({"node.drain", node}, {"rack.undrain", rack}),
+          make_change({"rack.drain", rack}, {"node.undrain", node}),
+          make_change({"node.decommission", node}, {"rack.undrain", rack}),
+          make_change({"rack.decommission", rack}, {"node.undrain", node}),
+          make_change({"topic.demote", events}, promote),
+          make_change(promote, {"topic.demote", events}, {{"topic.demote", events}}),
+          make_change({"partition.move", R"({"topic":"events","partition":0,"nodes":[4,3,2]})"},
+                      {"partition.move", R"({"topic":"events","partition":0,"nodes":[4,2,1]})"}),
+          make_change({"cluster.set_control_nodes", R"({"control_nodes":[1,2,4]})"},
+                      {"cluster.set_control_nodes", R"({"control_nodes":[1,2,3]})"}),
+          make_change({"upgrade.finalize", R"({"format_version":6})"},
+                      {"upgrade.revert", R"({"format_version":5})"}),
+          make_change({"upgrade.revert", R"({"format_version":4})"}, {"upgrade.finalize"})};
 }
 
 INSTANTIATE_TEST_SUITE_P(, EndedProcess, testing::ValuesIn(list_processes()), get_test_name);

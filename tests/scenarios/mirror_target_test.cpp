@@ -68,8 +68,11 @@ TEST_F(MirrorTarget, PromotionCompletesOnceEveryNodeAdmitsProducers) {
   for (const int node : {1, 2, 3})
     EXPECT_EQ(append_through(node, make_batch()), protocol::kPolicyViolation);
   EXPECT_EQ(append_through(backup, make_mirrored(0)), protocol::kNoError);
-  EXPECT_EQ(cluster.call_admin(1, "topic.promote", events).at("is_complete"), false);
-  cluster.poll_admin(1, "topic.promote", events);
+  EXPECT_TRUE(has_error(cluster.try_admin(1, "topic.promote", events),
+                        ErrorCode::kFailedPrecondition, "no current comparison"));
+  const Json promotion{{"name", "events"}, {"force", true}};
+  EXPECT_EQ(cluster.call_admin(1, "topic.promote", promotion).at("is_complete"), false);
+  cluster.poll_admin(1, "topic.promote", promotion);
   EXPECT_EQ(append_through(backup, make_mirrored(3)), protocol::kPolicyViolation);
   for (const int node : {1, 2, 3})
     EXPECT_EQ(append_through(node, make_batch()), protocol::kNoError);

@@ -28,6 +28,8 @@ struct MirrorContext {
   RetentionGuard retention_guard{options, status, target, admin};
   // By topic, as of the last listing. A target before release 1.5.0 reports none.
   std::map<std::string, std::optional<std::uint64_t>> promotion_counts;
+  // The source's partition counts, as of the last listing.
+  TopicSizes source_topic_sizes;
   // The IDs of the target's topics, as of the last listing.
   std::map<std::string, std::uint64_t> target_topic_ids;
   // By topic, as of the last listing.

@@ -85,6 +85,18 @@ ProgressMap decode_progress(const GroupCommits& commits) {
   return progress;
 }
 
+GroupCommits remove_final_lags(const GroupCommits& commits) {
+  GroupCommits changed_commits;
+  for (const auto& [id, commit] : commits) {
+    Json json = Json::parse(commit.metadata, nullptr, /*allow_exceptions=*/false);
+    const std::optional<node::MirrorLag> lag = node::load_mirror_lag(json);
+    if (!lag || lag->expiry_time) continue;
+    node::erase_mirror_lag(json);
+    changed_commits[id] = make_commit(json);
+  }
+  return changed_commits;
+}
+
 std::string make_copied_offsets_group(std::string_view group) {
   // A checksum keeps the name within the size limit of a group ID.
   return fmt::format("{}{:016x}", kCopiedOffsetsPrefix, compute_checksum(to_bytes(group)).value);

@@ -48,6 +48,8 @@ using ProgressMap = std::map<PartitionId, CopyProgress>;
 GroupCommits encode_progress(const ProgressMap& progress);
 // Omits the commits that are no CopyProgress.
 ProgressMap decode_progress(const GroupCommits& commits);
+// Returns the commits whose lag has no expiry_time, with that lag removed.
+GroupCommits remove_final_lags(const GroupCommits& commits);
 
 // Returns the group that holds the offsets that a mirror has committed for group.
 std::string make_copied_offsets_group(std::string_view group);

@@ -100,7 +100,19 @@ class Mirror {
     return {};
   }
 
+  // The lag of an earlier run without --follow never expires. It would permit a promotion after a
+  // session that fails before its first comparison.
+  Result<> invalidate_stored_lags() {
+    GroupCommits commits = TRY(context_.target.fetch_commits(kPositionGroup));
+    std::erase_if(commits, [&](const auto& entry) {
+      const std::string& topic = entry.first.topic;
+      return !topics_.get_names().contains(topic) && !topics_.matches_pattern(topic);
+    });
+    return context_.target.store_mirror_commits(kPositionGroup, remove_final_lags(commits));
+  }
+
   MirrorResult<> run_session() {
+    TRY(invalidate_stored_lags());
     add_known_brokers();
     TRY(create_source_client());
     const TopicSizes topics = TRY(topics_.prepare_topics());

@@ -394,11 +394,14 @@ Result<> ProgressTracker::check_source_start(const PartitionId& id,
 
 node::MirrorLag ProgressTracker::measure_lag(const PartitionId& id, std::int64_t position,
                                              std::int64_t previous_source_end) const {
-  node::MirrorLag lag{.record_count = std::max<std::int64_t>(source_ends_.at(id) - position, 0),
-                      .is_source_growing = source_ends_.at(id) != previous_source_end,
-                      .promotion_count = context_.promotion_counts.at(id.topic).value_or(0),
-                      .session_id = session_id_,
-                      .comparison_number = comparison_count_};
+  node::MirrorLag lag{
+      .record_count = std::max<std::int64_t>(source_ends_.at(id) - position, 0),
+      .is_source_growing = comparison_count_ == 0 || source_ends_.at(id) != previous_source_end,
+      .source_partition_count =
+          static_cast<std::uint32_t>(context_.source_topic_sizes.at(id.topic)),
+      .promotion_count = context_.promotion_counts.at(id.topic).value_or(0),
+      .session_id = session_id_,
+      .comparison_number = comparison_count_};
   if (context_.options.should_follow) {
     lag.is_source_growing |= std::chrono::steady_clock::now() < first_interval_end_time_;
     lag.expiry_time = std::chrono::floor<std::chrono::milliseconds>(

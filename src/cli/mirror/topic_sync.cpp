@@ -28,17 +28,19 @@ bool has_lower_limit(const Properties& settings, const std::string& key, const J
 
 }  // namespace
 
+bool TopicSynchronizer::matches_pattern(const std::string& name) const {
+  // Kafka's internal topics have that prefix.
+  return !name.starts_with("__") && control::validate_topic_name(name) &&
+         std::ranges::any_of(context_.options.topic_patterns, [&](const std::string& pattern) {
+           return ::fnmatch(pattern.c_str(), name.c_str(), 0) == 0;
+         });
+}
+
 Result<> TopicSynchronizer::add_matching_topics() {
   const std::vector<std::string>& patterns = context_.options.topic_patterns;
   if (patterns.empty()) return {};
   for (const std::string& name : TRY(context_.source->list_topics())) {
-    const auto matches = [&](const std::string& pattern) {
-      return ::fnmatch(pattern.c_str(), name.c_str(), 0) == 0;
-    };
-    // Kafka's internal topics have that prefix.
-    if (name.starts_with("__") || !control::validate_topic_name(name) ||
-        std::ranges::none_of(patterns, matches) || !matched_names_.insert(name).second)
-      continue;
+    if (!matches_pattern(name) || !matched_names_.insert(name).second) continue;
     names_.insert(name);
     context_.target.expect_topic(name);
   }
@@ -71,6 +73,7 @@ MirrorResult<TopicSizes> TopicSynchronizer::prepare_topics() {
     const Json& target = targets.at(name);
     if (target.value("mirror_state", "") != "target") TRY(adopt_topic(target));
     known_targets_[name] = target.at("partition_count");
+    context_.source_topic_sizes[name] = partition_count;
     context_.target_topic_ids[name] = target.at("topic_id");
     Properties settings = source_settings_.at(name);
     settings.merge(target.at("config").get<Properties>());

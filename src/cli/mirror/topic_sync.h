@@ -19,6 +19,8 @@ class TopicSynchronizer {
   Result<bool> remove_promoted_topics();
   // Returns the topics that are still to be copied.
   const std::set<std::string>& get_names() const { return names_; }
+  // Returns whether a pattern of --topic selects name.
+  bool matches_pattern(const std::string& name) const;
   // The other methods omit these topics, except to notice their promotion.
   std::set<std::string>& get_suspended_names() { return suspended_names_; }
   // Returns the sizes of the target's topics, as of the last prepare_topics that reached each.

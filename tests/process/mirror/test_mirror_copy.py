@@ -143,11 +143,11 @@ def test_uses_tls_and_sasl_on_both_sides(start_cluster, tmp_path):
                  "--tls-certificate-file", target.tls_directory / "admin.crt"]
     source_arguments = ["--from-tls-ca-file", source.tls_directory / "ca.crt", "--from-user=mirror",
                         "--from-password-file"]
-    assert "authentication" in get_refusal(source, target, *arguments, *source_arguments,
-                                           target.directory / "password", "--timeout=4s").lower()
     assert '"vrlog-mirror"' in get_refusal(source, target, *arguments, *source_arguments,
                                            source.directory / "password")
     target.run_admin("user", "grant", "mirror", "read", "--resource=group", "--prefix=vrlog-mirror")
+    assert "authentication" in get_refusal(source, target, *arguments, *source_arguments,
+                                           target.directory / "password", "--timeout=4s").lower()
     assert "2 records, and the offsets of 1 groups" in run_mirror(
         source, target, *arguments, *source_arguments, source.directory / "password").stdout
 

@@ -8,9 +8,10 @@ import pytest
 from kafka.protocol.fetch import FetchRequest
 from kafka.protocol.offset import OffsetRequest
 
-from harness.commands import wait_until
+from harness.commands import run_command, wait_until
 from harness.mirroring import (TOPIC, Follower, assert_refuses_producers, get_refusal,
-                               read_commit_metadata, read_commits, read_values, run_mirror)
+                               make_mirror_command, read_commit_metadata, read_commits,
+                               read_values, run_mirror)
 from harness.mock_kafka import MockLog
 from harness.releases.release_binaries import PREVIOUS_FORMAT, PREVIOUS_RELEASE
 
@@ -40,8 +41,58 @@ def test_incomplete_copy_needs_force(kafka, log, target):
     target.run_admin("topic", "promote", TOPIC, "--force")
     target.produce_lines(TOPIC, ["new"])
     target.run_admin("topic", "promote", TOPIC)
-    # The lag is that of the time before the promotion.
+
+
+@pytest.mark.bug(1942)
+def test_failure_before_the_first_comparison_needs_force(kafka, log, target):
+    kafka.handlers[OffsetRequest[1]] = lambda request: None
+    get_refusal(kafka, target, "--timeout=2s")
+    assert "1 of 1 partitions have no current comparison" in get_promotion_refusal(target)
+    kafka.handlers[OffsetRequest[1]] = kafka.list_offsets
+    run_mirror(kafka, target)
+    target.run_admin("topic", "promote", TOPIC)
+
+
+@pytest.mark.bug(1942)
+@pytest.mark.parametrize("topic_option", [TOPIC, "ev*"])
+def test_failed_run_invalidates_the_previous_comparison(source, target, topic_option):
+    source.create_topic(TOPIC, 1, 1)
+    run_mirror(source, target)
+    source.produce_lines(TOPIC, ["a"])
+    source.run_dev("kill", 1)
+    command = make_mirror_command(source, target)
+    run_command(*command[:-1], topic_option, "--timeout=2s", expected_status=1)
+    assert "no current comparison" in get_promotion_refusal(target)
+
+
+@pytest.mark.bug(1942)
+def test_failed_run_keeps_the_comparison_of_another_topic(kafka, log, target):
+    run_mirror(kafka, target)
+    command = make_mirror_command(kafka, target)
+    run_command(*command[:-1], "other", "--timeout=2s", expected_status=1)
+    target.run_admin("topic", "promote", TOPIC)
+
+
+@pytest.mark.bug(1942)
+def test_comparison_before_a_demotion_permits_no_promotion(kafka, log, target):
+    run_mirror(kafka, target)
+    target.run_admin("topic", "promote", TOPIC)
     target.run_admin("topic", "demote", TOPIC)
+    log.append_values([b"b"])
+    assert "no current comparison" in get_promotion_refusal(target)
+    run_mirror(kafka, target)
+    target.run_admin("topic", "promote", TOPIC)
+
+
+@pytest.mark.bug(1942)
+def test_missing_partition_needs_force(kafka, log, target):
+    run_mirror(kafka, target)
+    kafka.topics[TOPIC].append(added_log := MockLog())
+    added_log.append_values([b"b"])
+    # The target refuses this setting, and the partition count with it.
+    get_refusal(kafka, target, "--config=min.insync.replicas=3")
+    assert "1 of 2 partitions have no current comparison" in get_promotion_refusal(target)
+    run_mirror(kafka, target)
     target.run_admin("topic", "promote", TOPIC)
 
 

@@ -17,8 +17,9 @@ def change_topics(cluster, prefix):
     cluster.run_admin("topic", "undelete", renamed, "--as", f"{prefix}-restored")
     cluster.run_admin("topic", "delete", purged, "--purge")
     cluster.run_admin("topic", "alter", shortened, "--config=retention.ms=1h")
-    for command, name in (("demote", promoted), ("promote", promoted), ("demote", target)):
-        cluster.run_admin("topic", command, name)
+    for name in (promoted, target):
+        cluster.run_admin("topic", "demote", name)
+    cluster.run_admin("topic", "promote", promoted, "--force")
 
 
 def read_states(cluster):
