@@ -51,10 +51,20 @@ std::string resolve_paths(const Assignment& assignment) {
 // Refuses the text of a shell or a template, which would otherwise be taken literally.
 Result<> check_expansion(const std::string& text, std::string_view type_name) {
   if (type_name != kTextType && type_name != kPathType && type_name != kPathListType) return {};
-  static const std::regex variable_pattern(R"((^|,)\s*~|(^|[,/])\$\w|\$[{(A-Z]|\{\{)");
-  if (!std::regex_search(text, variable_pattern)) return {};
+  // An existing path can have these characters in other positions, and cannot be renamed as easily.
+  static const std::regex path_pattern(
+      R"((^|,)\s*~|(^|[,/])\$\w|\$[{(A-Z]|\{\{|%[A-Za-z_]\w{2,}%)");
+  static const std::regex text_pattern(R"((^|,)\s*~|[$%`{}]|@\w+@|<[\w.-]+>)");
+  if (!std::regex_search(text, type_name == kTextType ? text_pattern : path_pattern)) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "{:?} has a variable or a \"~\", which is not expanded; write its value", text);
+}
+
+// Includes every space except U+0020, format characters such as U+200B, and invalid UTF-8.
+bool has_invisible_character(std::string text) {
+  // The debug format escapes these two, and otherwise only the characters that are not printable.
+  std::erase_if(text, [](char character) { return character == '"' || character == '\\'; });
+  return fmt::format("{:?}", text) != '"' + text + '"';
 }
 
 Result<> apply_assignments(const Assignments& assignments, NodeConfig& config) {
@@ -127,6 +137,12 @@ class ConfigResolver {
     absl::StripAsciiWhitespace(&options.rack);
     if (options.rack.empty() && assignments_.contains("rack"))
       return refuse_setting("rack", "is empty; name the failure domain, or remove the setting");
+    if (has_invisible_character(options.rack)) {
+      return refuse_setting(
+          "rack",
+          fmt::format("{:?} has an invisible character, such as a no-break space; remove it",
+                      options.rack));
+    }
     if (options.rack.empty()) options.rack = fmt::format("node-{}", options.node_id);
     if (options.storage.wal_size % io::kBlockSize != 0) {
       return refuse_setting("wal_size", "must be a multiple of 4KiB");

@@ -108,6 +108,33 @@ TEST_F(ConfigTest, ErrorNamesFileLineAndCause) {
   EXPECT_THAT(get_refusal(std::string(2 << 20, '#')), HasSubstr("exceeds the limit"));
 }
 
+// Bug 5941.
+TEST_F(ConfigTest, RefusesRackWithPlaceholder) {
+  for (const char* rack : {"%ZONE%", "rack-%zone%", "%H", "%{zone}", "%(zone)s", "rack-$zone", "$1",
+                           "{zone}", "<%= zone %>", "<zone>", "@ZONE@", "`hostname`"}) {
+    EXPECT_THAT(get_refusal(kMinimalFile, {{"rack", rack}}), HasSubstr("not expanded")) << rack;
+  }
+  EXPECT_THAT(get_refusal(kMinimalFile + "pid_file = '%TEMP%/pid'"), HasSubstr("not expanded"));
+  EXPECT_TRUE(load_text(kMinimalFile + "pid_file = 'caf%C3%A9/100%'"));
+}
+
+// Bug 5941.
+TEST_F(ConfigTest, RefusesRackWithInvisibleCharacter) {
+  for (const char* rack : {"\u00a0", "a\u00a0", "rack\u00a0a", "\ufeffa", "a\u200b", "a\u202fb",
+                           "a\u3000", "a\u00ad", "a\u2028", "a\x7f", "a\xa0"}) {
+    EXPECT_THAT(get_refusal(kMinimalFile, {{"rack", rack}}), HasSubstr("invisible")) << rack;
+  }
+  EXPECT_THAT(get_refusal(kMinimalFile + "rack = 'a\u00a0'"),
+              HasSubstr(R"(node.toml:3: rack "a\xa0")"));
+}
+
+TEST_F(ConfigTest, AcceptsRackWithVisibleCharacters) {
+  for (const std::string rack : {"us-east-1a", "/dc1/row 2/rack_3.b", "r1@dc:2", "Z\u00fcrich",
+                                 "\u6771\u4eac", R"(dc\"a")"}) {
+    EXPECT_EQ(load_text(kMinimalFile + "rack = '" + rack + "'").value().options.rack, rack);
+  }
+}
+
 TEST_F(ConfigTest, StripsSpacesFromRackAndKeepsLiteralPathCharacters) {
   const NodeConfig config =
       load_text(kMinimalFile + "rack = ' rack a '\npid_file = './~/a$b'\n").value();
