@@ -49,7 +49,7 @@ has since taken it to 23 s, in a run that also compiled more of the planner with
 - A new cluster was expected to pass the check. With five or seven nodes in three racks it did not: creation spreads each topic, which leaves the totals
   uneven. The check now ignores a move that concentrates a topic, and tolerates half of the mean count instead of three tenths.
 - The rate limit of a stopped rebalance was kept until no group had a learner. It then also throttled the rebuild of the node whose failure had stopped it
-  (bug 4940). A rebuild, a decommission or a revert now lifts it; the limit of a running `rebalance start` still applies to them. The first step of a revert was no blocker, so the revert waited for the whole plan (bug 4941).
+  (bug 4940). A rebuild, a decommission or a revert now lifts it; a learner that replaces a down or leaving member [ignores it](../bugs/bug-4940-rebuild-at-rebalance-rate.md) during a `rebalance start` too. The first step of a revert was no blocker, so the revert waited for the whole plan (bug 4941).
 - The benchmark first stopped its load when the disks were 80% full. On an overloaded machine the generator's backlog then filled them all, within 7 s of each other.
   It now runs for a fixed time.
 

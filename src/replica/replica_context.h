@@ -72,6 +72,8 @@ struct ReplicaContext {
   std::optional<MonotonicTime> disk_check_deadline;
   // Set while a rebalance has a rate. It replaces limiter for the learners of moves.
   TransferLimiter* rebalance_limiter = nullptr;
+  // Set with rebalance_limiter. Returns whether that limiter does not apply to the group's learner.
+  std::function<bool(GroupId)> is_urgent_move;
   TransferStatistics statistics;
 };
 

@@ -82,7 +82,7 @@ class MoveScheduler {
   std::map<NodeId, NodeCapacity> capacities_;
 };
 
-// The limit of a rebalance applies to every learner. Rebuilds and reverts wait for learners too.
+// A rebuild or a revert can wait for the learners of a paused rebalance, which its limit delays.
 bool has_urgent_learners(const ClusterView& view) {
   if (view.get_metadata().formats.pending_revert) return true;
   return std::ranges::any_of(list_evicted_nodes(view), [&](NodeId node) {

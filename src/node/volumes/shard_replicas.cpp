@@ -7,6 +7,21 @@
 namespace vrlog::node {
 namespace {
 
+// Returns whether the move of group replaces a member whose node is down or is being removed.
+bool replaces_lost_member(const control::ClusterMetadata& metadata,
+                          const std::set<NodeId>& down_nodes, GroupId group) {
+  const control::Assignment* assignment = metadata.find_assignment(group);
+  if (assignment == nullptr) return false;
+  return std::ranges::any_of(assignment->list_member_nodes(), [&](NodeId node) {
+    const control::NodeInfo* info = metadata.find_node(node);
+    return !assignment->has_target(node) && (down_nodes.contains(node) || info == nullptr ||
+                                             info->state != control::NodeState::kActive);
+  });
+}
+
+}  // namespace
+namespace {
+
 // A volume with a write of this age gets no new replica, and does not count as a working one.
 constexpr Duration kMinStallDuration = 1s;
 
@@ -57,8 +72,11 @@ void ShardReplicas::apply_metadata(std::shared_ptr<const control::ClusterMetadat
   const std::uint64_t rebalance_rate = metadata_->rebalance.bytes_per_second;
   if (rebalance_rate > 0) rebalance_limiter_.set_rate(rebalance_rate / dependencies_.shard_count);
   for (const auto& part : parts_) {
-    part->replicas.get_context().rebalance_limiter =
-        rebalance_rate > 0 ? &rebalance_limiter_ : nullptr;
+    replica::ReplicaContext& context = part->replicas.get_context();
+    context.rebalance_limiter = rebalance_rate > 0 ? &rebalance_limiter_ : nullptr;
+    context.is_urgent_move = [this](GroupId group) {
+      return replaces_lost_member(*metadata_, dependencies_.view.down_nodes, group);
+    };
     part->follower.apply_metadata(metadata_);
   }
   control::for_each_changed_group(previous.get(), *metadata_,

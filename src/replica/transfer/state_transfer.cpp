@@ -61,8 +61,9 @@ void StateTransfer::verify_stored_records(Offset donor_end) {
 TransferLimiter& StateTransfer::select_limiter() const {
   const bool is_move =
       replica_.get_protocol().get_membership().find_member(context_.options.node_id) == nullptr;
-  return is_move && context_.rebalance_limiter != nullptr ? *context_.rebalance_limiter
-                                                          : context_.limiter;
+  return is_move && context_.rebalance_limiter != nullptr && !context_.is_urgent_move(group_)
+             ? *context_.rebalance_limiter
+             : context_.limiter;
 }
 
 void StateTransfer::read_chunk() {

@@ -4,7 +4,6 @@ import pytest
 
 from harness.commands import wait_until
 from harness.scenarios.stalled_groups import LARGE_BATCH, create_assigned_topic, wait_for_append
-from harness.symptoms import check_symptom
 
 
 def create_filled_topic(cluster, name, assignments):
@@ -37,7 +36,6 @@ def test_rebuild_ignores_the_balancing_rate(start_fault_cluster, has_automatic_m
 
 
 @pytest.mark.bug(4940)
-@pytest.mark.known_bug(4940)
 def test_rebuild_ignores_the_rate_of_a_running_command(start_fault_cluster):
     cluster = start_fault_cluster(4, 1, rack_count=1, shard_count=1, rereplication_delay="3s")
     create_filled_topic(cluster, "orders", [[1, 2, 4]])
@@ -46,9 +44,19 @@ def test_rebuild_ignores_the_rate_of_a_running_command(start_fault_cluster):
     wait_until(lambda: cluster.list_replicas(4, "bulk"), "a move to node 4")
     cluster.run_dev("kill", 4)
     wait_until(lambda: cluster.list_replicas(3, "orders"), "the start of the rebuild")
-    with check_symptom():
-        wait_until(lambda: cluster.list_members("orders") == [[1, 2, 3]], "the end of the rebuild",
-                   timeout=10)
+    wait_until(lambda: cluster.list_members("orders") == [[1, 2, 3]], "the end of the rebuild",
+               timeout=10)
+
+
+@pytest.mark.bug(4940)
+def test_only_a_decommission_ignores_the_rate_of_a_running_command(start_fault_cluster):
+    cluster = start_fault_cluster(5, 1, rack_count=1, shard_count=1)
+    create_filled_topic(cluster, "orders", [[1, 2, 5]])
+    create_filled_topic(cluster, "bulk", [[1, 2, 3]] * 4)
+    cluster.run_admin("rebalance", "start", "--rate=32KiB")
+    wait_until(lambda: cluster.list_replicas(4, "bulk"), "a move to node 4")
+    cluster.run_admin("node", "decommission", 5, "--timeout=60s")
+    assert cluster.list_members("bulk") == [[1, 2, 3]] * 4
 
 
 @pytest.mark.bug(4941)
