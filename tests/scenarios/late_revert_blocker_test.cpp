@@ -31,6 +31,14 @@ class LateRevertBlocker : public testing::Test {
                           [](GroupReport& report) { report.revert_blocker = "transactions"; });
   }
 
+  void cancel_revert() {
+    finalize_version(kTransactionVersion);
+    cluster.call_operation("upgrade.revert", revert);
+    report_blocker();
+    advance_format_change(cluster.view);
+    ASSERT_FALSE(formats.pending_revert);
+  }
+
   int get_version(const std::string& topic) const {
     return cluster.get_metadata().find_topic(topic)->format_version.value;
   }
@@ -38,6 +46,7 @@ class LateRevertBlocker : public testing::Test {
   ModelCluster cluster{3, 3};
   const FormatState& formats = cluster.get_metadata().formats;
   const Json revert{{"format_version", kTransactionVersion - 1}};
+  const Json poll{{"format_version", kTransactionVersion - 1}, {"is_poll", true}};
 };
 
 TEST_F(LateRevertBlocker, StatusNamesEachBlockerAndItsRemedy) {
@@ -79,10 +88,37 @@ TEST_F(LateRevertBlocker, CancelsTheRevertBeforeACoordinatorConverts) {
   EXPECT_EQ(formats.level.value, kTransactionVersion);
   EXPECT_EQ(get_version("events"), kTransactionVersion);
   EXPECT_EQ(get_version("canary"), kTransactionVersion - 1);
-  Json poll = revert;
-  poll["is_poll"] = true;
   EXPECT_TRUE(has_error(cluster.try_operation("upgrade.revert", poll),
                         ErrorCode::kFailedPrecondition, "uses transactions"));
+}
+
+// Bug 5942.
+TEST_F(LateRevertBlocker, PollNamesABlockerThatHasEnded) {
+  cancel_revert();
+  cluster.report_groups();
+  EXPECT_TRUE(has_error(cluster.try_operation("upgrade.revert", poll),
+                        ErrorCode::kFailedPrecondition, "events/0 uses transactions"));
+  cluster.call_operation("upgrade.revert", revert);
+  cluster.call_operation("upgrade.finalize");
+  report_conversion();
+  EXPECT_TRUE(has_error(cluster.try_operation("upgrade.revert", poll),
+                        ErrorCode::kFailedPrecondition, "a later change has ended"));
+}
+
+// Bug 5942.
+TEST_F(LateRevertBlocker, NewControlPrimaryAwaitsTheReportOfTheBlocker) {
+  cancel_revert();
+  cluster.view = ClusterView(cluster.get_metadata(), cluster.view.options);
+  const Json response = cluster.call_operation("upgrade.revert", poll);
+  EXPECT_EQ(response.at("is_complete"), false);
+  EXPECT_EQ(response.at("has_started"), false);
+  EXPECT_FALSE(formats.pending_revert);
+  for (std::uint32_t node = 1; node <= 3; ++node)
+    cluster.start_node(node, "new", kTransactionVersion);
+  cluster.report_groups();
+  report_blocker();
+  EXPECT_TRUE(has_error(cluster.try_operation("upgrade.revert", poll),
+                        ErrorCode::kFailedPrecondition, "events/0 uses transactions"));
 }
 
 TEST_F(LateRevertBlocker, RefusedPollEndsTheRevert) {

@@ -63,6 +63,36 @@ Result<Json> announce_revert_version(ClusterView& view, FormatVersion version) {
   return json;
 }
 
+// Answers the poll of a revert that is neither running nor complete. A blocker may have cancelled
+// it, which a new control primary can name only after the group's report.
+Result<Json> explain_ended_revert(const ClusterView& view, const Arguments& arguments,
+                                  FormatVersion version, const std::set<TopicId>& topics) {
+  TRY(check_revert(view, version, topics));
+  if (view.revert_cancellation) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "{}. That has cancelled the revert and is no longer reported, so run it again",
+        view.revert_cancellation->message);
+  }
+  std::string waiting_for;
+  view.get_metadata().for_each_group([&](GroupId group, const Assignment& assignment) {
+    if (waiting_for.empty() && !assignment.is_sealed && is_selected(topics, group.topic) &&
+        view.find_last_report(group) == nullptr) {
+      waiting_for =
+          fmt::format("the revert has ended, and {} has not reported whether it blocks it",
+                      view.format_group(group));
+    }
+  });
+  if (waiting_for.empty()) {
+    TRY(check_may_start(arguments,
+                        "revert: a finalize, or a blocker that has ended and that a previous "
+                        "control primary has logged as event=revert_cancelled"));
+  }
+  Json json = make_format_progress_json(view, version, waiting_for);
+  json["has_started"] = false;
+  return json;
+}
+
 // A node that died during its upgrade would otherwise hold its permit forever.
 void release_abandoned_permits(ClusterView& view) {
   for (const NodeId node : list_permit_holders(view.get_metadata())) {
@@ -277,12 +307,7 @@ Result<Json> revert_upgrade(ClusterView& view, const Arguments& arguments) {
     return !metadata.formats.pending_finalize &&
            get_active_versions(metadata, topics).max <= version;
   };
-  if (const Result<> may_start = check_may_start(arguments, "revert");
-      !may_start && !has_started()) {
-    // A blocker may have cancelled it.
-    TRY(check_revert(view, version, topics));
-    TRY(may_start);
-  }
+  if (is_poll && !has_started()) return explain_ended_revert(view, arguments, version, topics);
   if (!named_version && topics.empty() && version + 1 < get_active_versions(metadata).max)
     return announce_revert_version(view, version);
   Json json = make_format_progress_json(view, version, TRY(revert_format(view, version, topics)));

@@ -183,6 +183,8 @@ class ClusterView {
   std::optional<FormatVersion> unrecorded_previous_level;
   // The default target of the latest revert of the cluster. Its first step changes that default.
   std::optional<FormatVersion> default_revert_version;
+  // The refusal that has cancelled the latest revert, until the next revert or finalize starts.
+  std::optional<Error> revert_cancellation;
   TopicTimers topic_timers;
   // Also has the leaders that this node knew before it became the primary. May be null.
   const LeaderTable* leaders = nullptr;

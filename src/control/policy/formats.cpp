@@ -165,6 +165,7 @@ std::vector<TopicDefinition> change_reverted_topics(const ClusterMetadata& metad
 void cancel_pending_revert(ClusterView& view, const Error& cause) {
   FormatState formats = view.get_metadata().formats;
   log_warning("event=revert_cancelled cause={:?}", cause.message);
+  view.revert_cancellation = cause;
   // The last change removes it, so that the next control primary resumes from any prefix.
   change_formats(view, formats,
                  change_reverted_topics(view.get_metadata(), formats.pending_revert.value(),
@@ -205,6 +206,7 @@ Result<> start_pending_revert(ClusterView& view, const std::set<TopicId>& topics
                         "name fewer, or finalize those that are reverted already"));
   formats.pending_finalize.reset();
   formats.pending_revert = revert;
+  view.revert_cancellation.reset();
   change_formats(view, formats,
                  change_reverted_topics(view.get_metadata(), revert, kTransactionVersion - 1));
   return {};
@@ -306,6 +308,7 @@ Result<std::string> finalize_format(ClusterView& view, FormatVersion version,
     std::string delay = find_finalize_delay(view, topics);
     if (!delay.empty()) return delay;
     view.default_revert_version.reset();
+    view.revert_cancellation.reset();
     formats.pending_revert.reset();
     formats.pending_finalize = {
         .version = version, .previous_floor = formats.floor, .topics = topics};
