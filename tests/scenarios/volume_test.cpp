@@ -1,5 +1,6 @@
 // Nodes with several data directories, of which one fails, is absent or is old.
 #include "history_fixture.h"
+#include "known_bug.h"
 #include "storage/data_directory.h"
 #include "storage/files.h"
 #include "storage/move_marker.h"
@@ -290,6 +291,31 @@ TEST_F(Volumes, FinalizeWaitsForAStandby) {
   node.options.format_versions.min = format::kSupportedVersions.max;
   start_nodes({1});
   expect_records("first0");
+}
+
+// The disk returns during each refill, so its member stays, and the learner has no record of its
+// own.
+TEST_F(Volumes, RepeatedReturnsLeaveNoArchive) {
+  const std::string member_path = find_directory();
+  for (int return_count = 0; return_count < 2; ++return_count) {
+    node.kill_process();
+    inject_errors(member_path);
+    start_nodes({1});
+    const Duration deadline = world.get_elapsed_time() + 60s;
+    for (Json learner; learner.is_null() || learner.at("head_op") == 0; world.run_for(50us)) {
+      ASSERT_LT(world.get_elapsed_time(), deadline);
+      learner = cluster.find_replica(1);
+    }
+    for (const int index : {2, 3}) cluster.set_partitioned(1, index, true);
+    world.run_for(1s);
+    cluster.stop_node(1);
+    node.machine.set_disk_hook(nullptr);
+    world.get_fabric().heal_partitions();
+    start_nodes({1});
+    expect_records("first0");
+  }
+  const std::vector<std::string> archive_paths = find_paths(1, ".fork-");
+  expect_known_bug(529, [&] { EXPECT_THAT(archive_paths, testing::IsEmpty()); });
 }
 
 TEST_F(Volumes, UndetectedRollbackOfOneFormsNoMajority) {
