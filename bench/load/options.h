@@ -48,6 +48,8 @@ struct ProducerOptions {
   std::uint32_t partitions_per_producer = 0;
   // Repeats until the load ends. Empty means a closed loop.
   std::vector<RatePhase> schedule;
+  // Removes the queueing that bursts cause; turn it on to measure the latency of a lone append. It
+  // is off because independent producers do send bursts. See journal/design/load-generator.md.
   bool has_uniform_arrivals = false;
   std::uint32_t max_in_flight = 5;
   std::uint32_t batch_record_count = 1;
@@ -66,6 +68,8 @@ struct ConsumerOptions {
   PartitionFilter partitions;
   // Of each replay consumer. 0 means unlimited.
   std::uint64_t replay_bytes_per_second = 0;
+  // Turn it on for a run that outlasts the topic's retention. It is off because the check then
+  // accepts the absence of the oldest records. See journal/design/load-generator.md.
   bool is_retention_allowed = false;
 };
 

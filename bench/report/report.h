@@ -28,6 +28,8 @@ struct ReportOptions {
   std::vector<Event> events;
   // A multiple of kSampleInterval. 0 selects the shortest that gives at most 1,000 points.
   Duration timeline_interval{};
+  // Turn it on to merge the percentiles of several reports. It is off because it enlarges every
+  // row. See journal/design/load-generator.md.
   bool has_histograms = false;
 };
 

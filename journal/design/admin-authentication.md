@@ -3,6 +3,7 @@
 **Problem.** The admin API can delete a topic, so it needs authentication. It must also work before
 `cluster init` and while the control group has no quorum, which is when operators need it most. On
 loopback without TLS, the remaining threat is a web page in the operator's browser.
+Outside loopback, a node without TLS starts only with `insecure`.
 
 | Option | Assessment |
 |---|---|

@@ -74,3 +74,7 @@ The parts of 0081 ran separately.
 | DescribeAcls, DeleteAcls | Pass without SASL. With SASL both fail: they count 8 ACLs for 2, because the administrator's own wildcard rights match. vrlog has no unlisted superuser. With a filter for one principal, librdkafka lists and deletes its ACLs. |
 | AlterConfigs, IncrementalAlterConfigs | Fail: they change a Kerberos setting of one broker. |
 | All others | Pass. |
+
+## Automatic topic creation
+
+`auto.create.topics.enable` is off, unlike in Kafka: a misspelled name would create a topic, and its producer would get no error.

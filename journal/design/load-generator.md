@@ -47,3 +47,7 @@ the target to the open one.
 - A librdkafka consumer counted as ready once it could query all offsets. Those queries share a
   connection with 500 ms long polls, and 24 partitions were not ready after 19 s. Readiness now comes
   from its statistics.
+
+## Switches that are off
+
+`--uniform-arrivals` hides the queueing of bursts, `--allow-retention` weakens the check for missing records, and `--histograms` enlarges every row of a report.

@@ -35,6 +35,7 @@ ListGroups omits hidden groups without an error. The mirror describes a group wi
 rejected as the probe, because it creates the coordinators' topic. With Kafka's `allow.everyone.if.no.acl.found` the probe passes although groups are hidden, so an
 empty listing also needs Describe on the cluster. Requiring that always would have failed every vrlog source that follows the manual of 1.5.0. Denials of single
 groups, and that Kafka setting with some groups visible, therefore remain undetected. No run had a Kafka authorizer; its behaviour was read in `KafkaApis.scala`.
+`--listed-groups` accepts a listing that may be incomplete. It is off, because a missing group shows only after the migration, as consumers without offsets.
 
 Against Kafka 4.4.0, the offsets of a classic and a KIP-848 group were copied, and a share group gave status 1 for its topic only.
 

@@ -10,15 +10,19 @@
 namespace vrlog::control {
 namespace {
 
+// Turn it on for applications that expect Kafka's default and create no topic themselves. It is off
+// because a misspelled name then creates a topic. See journal/design/kafka-admin-requests.md.
 constexpr SettingRule kAutomaticCreation{
     .name = "auto.create.topics.enable", .default_value = "false", .alternatives = "true"};
 constexpr SettingRule kPartitionCount{"num.partitions", "1", kPlainUnits, 1,
                                       kLegacyPartitionLimits.max_topic_count};
-// A new cluster sets it. It is off in others, so that no roll locks out their clients.
+// Closes the resources that a grant names to clients without SASL. A new cluster sets it. It is off
+// in others, so that no roll locks out their clients; turn it on once those have users. See
+// journal/bugs/bug-3940-rollback-opens-resources.md.
 constexpr SettingRule kAnonymousRestriction{
     .name = kAnonymousRestrictionSetting, .default_value = "false", .alternatives = "true"};
-// A new cluster sets it. It is off in others, whose explicit assignments are not pinned yet. See
-// journal/design/automatic-balancing.md.
+// Evens disks and traffic without an operator. A new cluster sets it. It is off in others; turn it
+// on once their explicit assignments are pinned. See journal/design/automatic-balancing.md.
 constexpr SettingRule kAutoBalance{
     .name = kAutoBalanceSetting, .default_value = "false", .alternatives = "true"};
 constexpr SettingRule kAutoBalanceDelay{"auto.balance.delay.ms", "300000", kTimeUnits, 1000,

@@ -23,10 +23,18 @@ struct MirrorOptions {
   std::optional<std::int64_t> replica_count;
   std::optional<partition::Compression> compression;
   std::size_t thread_count = 1;
+  // --follow keeps a standby current. It is off because the command then never exits by itself, and
+  // only an exit status of 0 proves a complete copy. See journal/design/mirror.md.
   bool should_follow = false;
+  // --renumber copies a source with gaps that the target cannot keep. It is off because it changes
+  // offsets and adds a header; turn it on after a refusal that names it. See
+  // journal/design/mirror.md.
   bool should_renumber = false;
   bool should_copy_settings = true;
   bool should_copy_groups = true;
+  // --listed-groups lets a mirror succeed although the source may hide groups from its user. It is
+  // off because the consumers of such a group would lose their offsets without an error. Turn it on
+  // if the user can describe every group that matters. See journal/design/mirror-completeness.md.
   bool accepts_hidden_groups = false;
   Duration sync_interval{};
   Duration timeout{};

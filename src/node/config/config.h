@@ -41,6 +41,9 @@ struct NodeConfig {
   std::string tls_key_file;
 
   SecurityProtocol kafka_security_protocol = SecurityProtocol::kPlaintext;
+  // Saves the certificates of a cluster whose listeners are outside loopback. It is off because
+  // anyone who reaches a port then controls the cluster; turn it on only in an isolated network.
+  // See journal/design/admin-authentication.md.
   bool is_insecure = false;
 
   // The file and line, or the flag, of each setting that is set.
