@@ -51,7 +51,6 @@ ControlCall make_control_call(const kafka::UserChange& change) {
   arguments["resource"] = kResourceNames.at(static_cast<std::size_t>(grant.kind));
   arguments[grant.is_exact ? "resource_name" : "prefix"] = grant.pattern;
   arguments["rights"].push_back(kRightNames.at(static_cast<std::size_t>(grant.right)));
-  // Releases before 1.4.0 refuse these arguments.
   if (grant.is_denied) arguments["deny"] = true;
   if (change.creates_user) arguments["create_user"] = true;
   return {change.kind == Kind::kGrant ? "user.grant" : "user.revoke", arguments};

@@ -46,7 +46,7 @@ void ClusterView::append_delta(MetadataDelta delta) {
   for (const auto& [group, assignment] : delta.assignments) classify_group(group);
   for (const auto& topic : deleted_topics) remove_groups(*topic);
   if (!deleted_topics.empty()) groups_by_node_.clear();
-  // A primary of 1.4.0 would send the first part as it is, at the lower format version.
+  // The first part of a revert has just lowered the format version.
   clear_newer_fields(delta, metadata_.get_format_version());
   changes_.push_back(std::move(delta));
 }

@@ -134,8 +134,7 @@ TopicDeletion advance_fencing(const ClusterView& view, const Topic& topic, Delet
                            are_coordinators_informed(view, deletion, timer);
     return deletion;
   }
-  // A release before 1.3.0 neither refuses nor fences. It gets no request once no node has the
-  // name.
+  // Once every node has applied the deletion, no request reaches the topic, even without a fence.
   deletion.has_stopped = list_unconfirmed_nodes(view, deletion).empty();
   return deletion;
 }
