@@ -18,6 +18,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [append-path-1.6](measurements/append-path-1.6.md): one flush, reads without a barrier and shared tails, against 1.5.0.
 - [feature-figures](measurements/feature-figures.md): the first figures of transactions and compaction, and single records.
 - [power-cuts](measurements/power-cuts.md): 57 power cuts under one flush, on three machines.
+- [disk-for-each-node](measurements/disk-for-each-node.md): 1.6.0, 1.5.0 and Kafka on separate virtual machines.
 - [figures-of-1.5](measurements/figures-of-1.5.md): the state of each target, the cost of the fixes and the soaks at release 1.5.0.
 - [release-figures](measurements/release-figures.md): restarts, appends and resources of releases 1.2.2 to 1.2.4, and the comparison with NATS.
 - [fleet-figures](measurements/fleet-figures.md): release 1.2.0 on up to 600 servers, and 1.2.2 with up to 1,000 nodes on one machine.
