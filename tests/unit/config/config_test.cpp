@@ -131,7 +131,8 @@ TEST_F(ConfigTest, RefusesRackWithInvisibleCharacter) {
 TEST_F(ConfigTest, AcceptsRackWithVisibleCharacters) {
   for (const std::string rack : {"us-east-1a", "/dc1/row 2/rack_3.b", "r1@dc:2", "Z\u00fcrich",
                                  "\u6771\u4eac", R"(dc\"a")"}) {
-    EXPECT_EQ(load_text(kMinimalFile + "rack = '" + rack + "'").value().options.rack, rack);
+    EXPECT_EQ(load_text(fmt::format("{}rack = '{}'", kMinimalFile, rack)).value().options.rack,
+              rack);
   }
 }
 
