@@ -22,6 +22,8 @@ struct Change {
 
 void PrintTo(const Change& change, std::ostream* stream) { *stream << change.call.operation; }
 
+Call make_promotion() { return {"topic.promote", R"({"name":"events","force":true})"}; }
+
 std::vector<Change> list_changes() {
   const std::string events = R"({"name":"events"})";
   const std::string node = R"({"node_id":4})";
@@ -38,7 +40,6 @@ std::vector<Change> list_changes() {
   const Call request_permit{"permit.request", R"({"node_id":4,"build_id":"new"})"};
   const Call pin{"partition.pin", R"({"topic":"events"})"};
   const Call unpin{"partition.unpin", R"({"topic":"events"})"};
-  const Call promote{"topic.promote", R"({"name":"events","force":true})"};
   const Call start_rebalance{"rebalance.start"};
   const Call start_upgrade{"upgrade.start", R"({"release":"new"})"};
   constexpr FormatVersion kRollVersion = get_first_version(Feature::kFleetRolls);
@@ -54,7 +55,7 @@ std::vector<Change> list_changes() {
        {"topic.delete", R"({"name":"@deleted:events:16","purge":true})"},
        {{"topic.delete", events}}},
       {{"topic.demote", events}, alter},
-      {promote, alter, {{"topic.demote", events}}},
+      {make_promotion(), alter, {{"topic.demote", events}}},
       {{"partition.move", R"({"topic":"events","partition":0,"nodes":[4,3,2]})"},
        {"partition.move", R"({"topic":"events","partition":0,"nodes":[4,2,1]})"}},
       {pin, unpin, {}, get_first_version(Feature::kAutoBalance)},
@@ -210,13 +211,12 @@ std::vector<Change> list_processes() {
   const std::string events = R"({"name":"events"})";
   const std::string node = R"({"node_id":4})";
   const std::string rack = R"({"rack":"rack-3"})";
-  const Call promote{"topic.promote", R"({"name":"events","force":true})"};
   return {make_change({"node.drain", node}, {"rack.undrain", rack}),
           make_change({"rack.drain", rack}, {"node.undrain", node}),
           make_change({"node.decommission", node}, {"rack.undrain", rack}),
           make_change({"rack.decommission", rack}, {"node.undrain", node}),
-          make_change({"topic.demote", events}, promote),
-          make_change(promote, {"topic.demote", events}, {{"topic.demote", events}}),
+          make_change({"topic.demote", events}, make_promotion()),
+          make_change(make_promotion(), {"topic.demote", events}, {{"topic.demote", events}}),
           make_change({"partition.move", R"({"topic":"events","partition":0,"nodes":[4,3,2]})"},
                       {"partition.move", R"({"topic":"events","partition":0,"nodes":[4,2,1]})"}),
           make_change({"cluster.set_control_nodes", R"({"control_nodes":[1,2,4]})"},
