@@ -159,7 +159,8 @@ class Replica {
   // Unless may_install_checkpoint, the replica keeps its log and stops at a fork.
   void install_checkpoint(const format::CheckpointId& checkpoint, const AppliedState& applied,
                           MonotonicTime now);
-  void set_format_policy(FormatPolicy policy) { format_policy_ = policy; }
+  // Announces a change of policy.target, for which an idle primary may be waiting.
+  void set_format_policy(FormatPolicy policy);
   // Whether a majority has this replica's FormatPolicy::target. A primary that missed a revert must
   // not propose a version that its peers can no longer read.
   bool is_format_target_shared() const;
@@ -284,6 +285,8 @@ class Replica {
     // On the primary, its kViewStart entry and its last kReconfigure or kSetFormat entry.
     std::optional<Op> view_start_op;
     Op blocking_op;
+    // On the primary, since when it has reached no voting quorum.
+    std::optional<MonotonicTime> quorum_loss_time;
   };
 
   // The part of the log that precedes its first hole.
@@ -309,6 +312,7 @@ class Replica {
     bool is_serving = false;
     MembershipEpoch committed_epoch;
     FormatVersion format_version;
+    FormatVersion target_format;
     std::optional<StateDigest> digest;
     std::uint64_t nonce_renewal_count = 0;
     format::Pairing pairing;
@@ -326,13 +330,13 @@ class Replica {
   void write_state_if_needed();
   format::DurableState make_durable_state() const;
   void send_message(NodeId node, const auto& message) {
-    effects_.send_frame(node, format::encode_frame(message, get_message_version()));
+    effects_.send_frame(node, format::encode_frame(message, get_message_version(node)));
   }
-  FormatVersion get_message_version() const {
+  FormatVersion get_message_version(NodeId node) const {
     // A partner must not miss that this replica relies on its promise.
-    return get_durable_state().pairing.is_active()
-               ? get_durable_state().format_version
-               : std::min(format_version_, format_policy_.floor);
+    if (get_durable_state().pairing.is_active()) return get_durable_state().format_version;
+    if (format_version_ <= format_policy_.floor || is_partner_of(node)) return format_version_;
+    return format_policy_.floor;
   }
   Duration get_replica_timeout() const { return kReplicaTimeoutFactor * options_.failure_timeout; }
   bool is_member() const { return membership_.contains(identity_); }
@@ -392,6 +396,7 @@ class Replica {
   bool requests_view_change() const;
   bool is_handover_target(const Peer& peer) const;
   void hand_over_to(NodeId target);
+  bool has_just_lost_voting_quorum();
   void step_down_unless_eligible();
   void count_view_change_requests();
 
@@ -452,6 +457,7 @@ class Replica {
 
   // replica_pairing.cpp
   bool is_excluded_by_pairing(NodeId sender, const Heartbeat& heartbeat) const;
+  bool is_partner_of(NodeId node) const;
   bool shares_pairing(const Peer& peer) const;
   bool awaits_release_by(const Peer& peer) const;
   bool is_promise_outdated() const;

@@ -148,7 +148,20 @@ bool Replica::depends_on_full_peer() const {
          1 + count_storing_peers(log_.get_base_op()) < membership_.get_majority_size();
 }
 
+// A peer's candidacy can be older than the failure that has ended the quorum. Without the quorum,
+// that peer could not start a view, whereas the present one may still commit.
+bool Replica::has_just_lost_voting_quorum() {
+  std::optional<MonotonicTime>& loss_time = current_.quorum_loss_time;
+  if (leadership_.reaches_voting_quorum(get_vote_scope())) {
+    loss_time.reset();
+    return false;
+  }
+  if (!loss_time) loss_time = now_;
+  return now_ - *loss_time < options_.failure_timeout;
+}
+
 void Replica::step_down_unless_eligible() {
+  const bool may_misjudge_peers = has_just_lost_voting_quorum();
   const Candidacy candidacy = get_candidacy();
   if (next_view_ > view_.view || candidacy == Candidacy::kEligible) return;
   if (!reaches_majority()) {
@@ -156,6 +169,7 @@ void Replica::step_down_unless_eligible() {
     if (get_leading_view()) leave_normal_status("no majority is reachable");
     return;
   }
+  if (may_misjudge_peers) return;
   NodeId target = leadership_.choose_handover_target(
       view_.view, candidacy, [this](const Peer& peer) { return is_handover_target(peer); });
   // A full primary refuses all appends, so any fallback with space is better if a majority can

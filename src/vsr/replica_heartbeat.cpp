@@ -119,6 +119,7 @@ Replica::Announcement Replica::make_announcement() const {
                         1 + peers_.count_peers(is_acknowledging) >= membership_.get_majority_size(),
           .committed_epoch = membership_.epoch,
           .format_version = format_version_,
+          .target_format = format_policy_.target,
           .digest = digest_,
           .nonce_renewal_count = peers_.get_renewal_count(),
           .pairing = get_durable_state().pairing,
@@ -150,7 +151,7 @@ Heartbeat Replica::make_heartbeat(const Peer& peer) {
                       .pairing = announced_.pairing,
                       .covers_partner = announced_.covers_partner,
                       .is_covered = announced_.is_covered};
-  heartbeat.clear_newer_fields(get_message_version());
+  heartbeat.clear_newer_fields(get_message_version(peer.node));
   if (get_fork()) {
     // No peer, of any release, then follows this replica or fetches from it.
     heartbeat.hears_receiver = false;
@@ -190,6 +191,13 @@ bool Replica::is_leadership_confirmed() const {
   // After a kReconfigure entry, other members may commit without this majority.
   return get_leading_view() && current_.blocking_op <= applied_ &&
          1 + peers_.count_peers(has_confirmed) >= membership_.get_majority_size();
+}
+
+void Replica::set_format_policy(FormatPolicy policy) {
+  const FormatVersion previous_target = std::exchange(format_policy_, policy).target;
+  // An announcement of the first target would bypass the pacing of a boot's heartbeats.
+  if (previous_target == FormatVersion{}) announced_.target_format = policy.target;
+  if (is_started_ && announced_.target_format != policy.target) announce_changes();
 }
 
 void Replica::announce_changes() {

@@ -25,6 +25,13 @@ bool Replica::is_excluded_by_pairing(NodeId sender, const Heartbeat& heartbeat) 
          membership_.contains({sender, heartbeat.incarnation});
 }
 
+// The replica on node then reads pairings, and keeps its promise until it sees the end of the
+// round. FormatPolicy::floor must not hide that end: it can come from outdated metadata.
+bool Replica::is_partner_of(NodeId node) const {
+  const Peer* peer = peers_.find_peer(node);
+  return peer != nullptr && peer->is_heard() && peer->heartbeat.pairing.partner == identity_.node;
+}
+
 // Whether this replica has promised the sender in the round of its heartbeat.
 bool Replica::shares_pairing(const Peer& peer) const {
   const Pairing& other = peer.heartbeat.pairing;

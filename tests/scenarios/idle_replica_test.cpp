@@ -174,6 +174,24 @@ TEST(IdlePrimary, SendsHeartbeatsToUnusableCopy) {
   EXPECT_EQ(cluster.describe_partition(1).at("in_sync_replicas").size(), 3);
 }
 
+// Bug 5770. The primary is idle again when the backups get the format version of the topic.
+TEST(IdlePrimary, RevertsOnceItsBackupsHaveTheTarget) {
+  FaultClusterOptions options = make_options();
+  options.node_count = 6;
+  options.members = {4, 5, 6};
+  options.node_options.replica.failure_timeout = 10s;
+  FaultCluster cluster(options);
+  cluster.run_for(2s);
+  const FormatVersion version = format::kSupportedVersions.max;
+  cluster.set_paused({5, 6}, true);
+  cluster.call_admin(1, "upgrade.revert", {{"format_version", version.value - 1}});
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.find_replica(4).at("format_version"), version.value);
+  cluster.set_paused({5, 6}, false);
+  cluster.run_for(500ms);
+  EXPECT_EQ(cluster.find_replica(4).at("format_version"), version.value - 1);
+}
+
 class IdleGroupWithUnequalShards : public IdleGroup {
  protected:
   IdleGroupWithUnequalShards() {

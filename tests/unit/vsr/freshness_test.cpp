@@ -117,6 +117,24 @@ TEST_F(FreshnessProof, FourOfFiveServeAfterAPowerLossThatToreAWrite) {
   EXPECT_TRUE(group.commit_command(10ms)) << group.describe_replicas();
 }
 
+// Bug 4772. Node 4 has the reports that confirm the view, but no proof until it has caught up.
+TEST_F(FreshnessProof, PrimaryKeepsItsViewWhenAFailureEndsEveryVotingQuorum) {
+  SimulatedGroup& group = start_strict_group({.member_count = 5});
+  group.kill_process(kNode5);
+  group.get_node(kNode4).crash_process();
+  commit_commands(3);
+  const View expected_view = get_view(kNode1);
+  group.blocked_frame_types.insert(Entries::kFrameType);
+  start_nodes({kNode4});
+  group.run_for(100ms);
+  ASSERT_FALSE(group.get_replica(kNode4).is_fresh());
+  group.kill_process(kNode2);
+  group.run_for(2s);
+  group.blocked_frame_types.clear();
+  EXPECT_TRUE(group.commit_command(5s)) << group.describe_replicas();
+  EXPECT_EQ(get_view(kNode1), expected_view);
+}
+
 TEST_F(FreshnessProof, OldAndLaggingLogsDoNotOutvoteAnUndecidableTail) {
   SimulatedGroup& group = start_strict_group();
   const DiskImage backup = get_disk(kNode2);

@@ -1,4 +1,5 @@
 // Two of three members pair while the third is absent.
+#include "../../scenarios/known_bug.h"
 #include "group_fixture.h"
 
 namespace vrlog::vsr {
@@ -133,6 +134,37 @@ TEST_F(Pairing, RegistrationOfTheThirdMemberEndsThePromiseAndTheCover) {
   EXPECT_FALSE(group.commit_command(20s));
   start_nodes({kNode3});
   expect_convergence();
+}
+
+// Bug 4773. After a power loss, each member needs the reports of both others.
+TEST_F(Pairing, EndsIfOnePartnerBootsWithMetadataFromBeforeTheFinalize) {
+  for (const NodeId id : {kNode1, kNode2}) {
+    pair_without_node_3();
+    crash_all_nodes();
+    group.get_node(id).has_missed_finalize = true;
+    start_nodes({kNode1, kNode2});
+    group.run_for(1s);
+    start_nodes({kNode3});
+    ASSERT_TRUE(group.commit_command(20s)) << group.describe_replicas();
+    group.get_node(id).has_missed_finalize = false;
+    expect_convergence();
+  }
+}
+
+TEST_F(Pairing, EndsIfBothPartnersBootWithMetadataFromBeforeTheFinalize) {
+  pair_without_node_3();
+  crash_all_nodes();
+  for (const NodeId id : {kNode1, kNode2}) {
+    group.get_node(id).has_missed_finalize = true;
+    group.isolate_node(id);
+  }
+  start_nodes({kNode1, kNode2, kNode3});
+  group.run_for(1s);
+  group.blocked_links.clear();
+  const bool has_committed = group.commit_command(20s);
+  expect_known_bug(4773, [&] { EXPECT_TRUE(has_committed) << group.describe_replicas(); });
+  for (const NodeId id : {kNode1, kNode2}) group.get_node(id).attest_disk();
+  EXPECT_TRUE(group.commit_command(5s)) << group.describe_replicas();
 }
 
 TEST_F(Pairing, EndsBeforeARevert) {

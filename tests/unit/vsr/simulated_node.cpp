@@ -220,7 +220,10 @@ void SimulatedNode::handle_tick(std::uint64_t tick_index) {
 }
 
 void SimulatedNode::supply_metadata(Replica& replica, MonotonicTime now) {
-  replica.set_format_policy({.target = group_.target_version});
+  const FormatVersion old_version = kPairingVersion - 1;
+  replica.set_format_policy(has_missed_finalize
+                                ? FormatPolicy{.target = old_version, .floor = old_version}
+                                : FormatPolicy{.target = group_.target_version});
   const NodeId node = replica.find_third_member();
   if (node == NodeId{}) return;
   const bool is_current = !group_.has_outdated_metadata;

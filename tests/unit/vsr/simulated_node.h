@@ -42,6 +42,9 @@ class SimulatedNode final : private Effects {
   // Runs event at time or when a pause ends, unless the replica is destroyed first.
   void schedule_event(MonotonicTime time, std::function<void()> event);
 
+  // The node's metadata precedes the finalize to kPairingVersion.
+  bool has_missed_finalize = false;
+
  private:
   struct StateWrite {
     format::DurableState state;
