@@ -70,7 +70,7 @@ class ClientContext:
                 value = generator.randbytes(*generator.choices(PADDING_SIZES, PADDING_WEIGHTS))
                 yield Record(partition, f"{client}:{sequences[partition]}".encode(), value,
                              generator.randrange(1, TIMESTAMP_LIMIT))
-            time.sleep(burst_size / self.rate)
+            self.stop_event.wait(burst_size / self.rate)
 
     def cycle_partitions(self, interval: float) -> Iterator[str]:
         generator = random.Random(self.seed)

@@ -1,4 +1,7 @@
-"""Runs all clients until standard input closes. Its argument is a ClientContext in JSON."""
+"""Runs all clients until standard input closes. Its arguments are ClientContexts in JSON.
+
+The optional second one has idle partitions, which get only one producer and the final read.
+"""
 
 import contextlib
 import http.client
@@ -62,12 +65,16 @@ def update_end_offsets(context: ClientContext) -> None:
 
 def main() -> None:
     threading.excepthook = exit_on_exception
-    context = ClientContext(**json.loads(sys.argv[1]))
+    context, *idle_contexts = (ClientContext(**json.loads(argument)) for argument in sys.argv[1:])
     producers = start_clients(context, {
         history.IDEMPOTENT_PRODUCER: confluent_clients.run_producer,
         history.PLAIN_PRODUCER: confluent_clients.run_producer,
         history.ORDERED_PRODUCER: python_clients.run_producer,
         history.NO_RETRY_PRODUCER: python_clients.run_producer})
+    for idle_context in idle_contexts:
+        idle_context.stop_event = context.stop_event
+        producers += start_clients(idle_context,
+                                   {history.IDEMPOTENT_PRODUCER: confluent_clients.run_producer})
     consumers = start_clients(context, {
         "confluent-tail": confluent_clients.run_tailing_consumer,
         "python-tail": python_clients.run_tailing_consumer,
@@ -94,6 +101,9 @@ def main() -> None:
             update_end_offsets(context)
             thread.join(5)
     update_end_offsets(context)
+    for idle_context in idle_contexts:
+        update_end_offsets(idle_context)
+        confluent_clients.run_tailing_consumer(idle_context, history.FINAL_READER)
 
 
 if __name__ == "__main__":

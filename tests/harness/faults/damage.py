@@ -62,6 +62,7 @@ def delete_path(path: Path, _: random.Random | None = None) -> None:
 
 
 SEGMENTS = "shard-*/*/segments/*.segment"
+RANGE_FILES = "shard-*/*/segments/*.range"
 CHECKPOINTS = "shard-*/*/checkpoint-*"
 # A glob pattern, and the change to each match. The node must repair all of these by itself.
 DAMAGE_KINDS: dict[str, tuple[str, Callable[[Path, random.Random], None]]] = {
@@ -93,9 +94,11 @@ DAMAGE_KINDS: dict[str, tuple[str, Callable[[Path, random.Random], None]]] = {
 
 
 def damage_directory(data_directory: Path, kind: str, generator: random.Random) -> int:
-    """Returns the number of changed paths."""
+    """Returns the number of changed paths. Damage to segments also affects range files."""
     pattern, change_path = DAMAGE_KINDS[kind]
     paths = sorted(data_directory.glob(pattern))
+    if pattern == SEGMENTS:
+        paths += sorted(data_directory.glob(RANGE_FILES))
     for path in paths:
         change_path(path, generator)
     return len(paths)

@@ -9,9 +9,10 @@ from functools import cache, partial
 from pathlib import Path
 from typing import Any
 
-from harness.commands import CommandResult, run_command, wait_until
+from harness.commands import VRLOG, CommandResult, run_command, wait_until
 from harness.faults.cluster import FaultCluster
 from harness.faults.record_deletions import RecordDeleter
+from harness.fleet_roll import get_release_path, get_roll, list_nodes_on
 
 BLOCKER_PATTERN = re.compile(r"/(\d+) uses DeleteRecords inside a batch.* offset=(\d+)")
 
@@ -123,6 +124,29 @@ class ReleaseChanger:
 
         self.log_step(name, node_ids, binary)
         self.run_during_faults(node_ids, roll_nodes)
+
+    def roll_fleet(self, other_build: Path) -> None:
+        """Rolls three nodes to other_build, and back to VRLOG with `upgrade start`."""
+        def is_complete() -> bool:
+            roll = get_roll(self.cluster)
+            if roll["state"] == "paused":
+                self.log_step("paused_fleet_roll", roll["waiting_for"])
+                self.cluster.run_admin("upgrade", "resume", "--skip-comparison")
+            assert roll["is_active"] or roll["state"] == "complete", roll
+            return not roll["is_active"]
+
+        release_path = get_release_path(self.cluster, "current")
+        if not release_path.exists():
+            release_path.symlink_to(VRLOG)
+        self.cluster.run_dev("roll", "--binary", other_build,
+                             *self.generator.sample(self.node_ids, 3))
+        outdated_ids = list_nodes_on(self.cluster, other_build)
+        self.log_step("fleet_roll", outdated_ids)
+        self.cluster.run_admin("upgrade", "start", "--release=current", "--soak=1s")
+        self.inject_faults(outdated_ids)
+        wait_until(is_complete, "the end of the fleet roll", 600)
+        self.cluster.wait_until_recovered()
+        assert list_nodes_on(self.cluster, VRLOG) == self.cluster.node_ids
 
     def run_during_faults(self, undisturbed_ids: list[int],
                           run_step: Callable[[int | None], CommandResult]) -> None:

@@ -22,11 +22,12 @@ def measure_process(pid: int) -> Sample:
             "descriptor_count": len(os.listdir(f"/proc/{pid}/fd"))}
 
 
-def measure_directory(data_directory: Path, excluded_topic_id: int) -> int:
-    """Returns the size of all files but the segments of one topic."""
+def measure_directory(data_directory: Path, excluded_topic_ids: list[int]) -> int:
+    """Returns the size of all files but the segments of some topics."""
     total_size = 0
     for directory, _, names in os.walk(data_directory):
-        if not Path(directory).match(f"{excluded_topic_id}-*/segments"):
+        if not any(Path(directory).match(f"{topic_id}-*/segments")
+                   for topic_id in excluded_topic_ids):
             for name in names:
                 with contextlib.suppress(FileNotFoundError):
                     total_size += Path(directory, name).stat().st_size

@@ -5,6 +5,7 @@ It needs root. The seed fixes the faults and the records, but not their timing.
 
 import argparse
 import contextlib
+import itertools
 import json
 import random
 import signal
@@ -16,14 +17,16 @@ from typing import Any
 
 from harness.admin_http import read_metrics
 from harness.commands import VRLOG, copy_as_new_build, wait_until
-from harness.faults import damage, data_loss, network, node_faults, resources
+from harness.faults import balancing, damage, data_loss, network, node_faults, resources, security
 from harness.faults.background import repeat_in_background
 from harness.faults.backups import METHODS
+from harness.faults.client_context import ClientContext
 from harness.faults.cluster import FaultCluster, run_cluster
 from harness.faults.idle_connections import IdleConnections
 from harness.faults.record_deletions import RecordDeleter
 from harness.faults.release_changes import ReleaseChanger, list_formats
 from harness.faults.topic_changes import TopicChanger
+from harness.faults.transaction_workload import TransactionWorkload
 from harness.faults.workload import Workload
 
 # This node is never restarted, so a leak accumulates in its process.
@@ -36,13 +39,23 @@ OTHER_FAULTS = [node_faults.pause_nodes, node_faults.stall_disks, node_faults.sl
 FRONTEND_NODE_IDS = [2, 4, MEASURED_NODE_ID]
 MIN_ROUND_COUNT = 8
 WAL_SIZE = 12 << 20
+IDLE_TOPIC = "idle"
+IDLE_PARTITION_COUNT = 12
+# The first format with compaction, transactions, automatic balancing and `upgrade start`.
+FEATURE_FORMAT_VERSION = 8
+# Each round reads all transactional records again, so their topics are replaced.
+MAX_ROUNDS_PER_TRANSACTION_WORKLOAD = 20
 
 
 class FaultInjector:
     """A round overlaps several faults. At most one node loses data before the cluster recovers."""
 
-    def __init__(self, cluster: FaultCluster, binaries: list[Path], seed: int) -> None:
+    def __init__(self, cluster: FaultCluster, binaries: list[Path], seed: int,
+                 client_context: ClientContext) -> None:
+        """binaries starts with VRLOG and a copy that has another build ID."""
         self.cluster = cluster
+        self.other_build = binaries[1]
+        self.client_context = client_context
         self.generator = random.Random(seed)
         self.backup_generator = random.Random(f"{seed}:backups")
         # These two describe the current round.
@@ -53,18 +66,70 @@ class FaultInjector:
                                        self.log_fault, self.interrupt_command)
         self.topics = TopicChanger(cluster, seed)
         self.deleter = RecordDeleter(cluster, seed)
+        # It is None below FEATURE_FORMAT_VERSION.
+        self.transactions: TransactionWorkload | None = None
+        self.transaction_counts: Counter[str] = Counter()
+        self.workload_indexes = itertools.count()
+        self.feature_generator = random.Random(f"{seed}:features")
+        self.feature_steps = itertools.cycle([None, self.roll_fleet, None, self.unbalance_cluster])
 
     def log_fault(self, name: str, *details: object) -> None:
         self.fault_counts[name] += 1
         print(time.strftime("%T"), name, *details, flush=True)
 
-    def run_round(self, progress: float) -> None:
+    def run_round(self, progress: float, has_features: bool) -> None:
         """progress is the completed fraction of the run."""
         self.data_loss_node_id = None
         self.rebooted_ids.clear()
         has_several_formats = self.releases.first_format < self.releases.last_format
-        if has_several_formats and self.generator.random() < 0.3:
+        if has_several_formats and self.generator.random() < (0.1 if self.transactions else 0.4):
+            if self.transactions:
+                self.expect_refused_revert()
+                self.stop_transactions()
             self.releases.change_format(progress)
+        if has_features:
+            self.start_features()
+        with self.transactions.run_clients() if self.transactions else contextlib.nullcontext():
+            if self.transactions and (feature_step := next(self.feature_steps)):
+                feature_step()
+            self.inject_faults()
+            self.cluster.wait_until_recovered()
+        if self.transactions:
+            balancing.wait_until_balanced(self.cluster, IDLE_TOPIC)
+            self.cluster.wait_until_recovered()
+
+    def start_features(self) -> None:
+        if self.transactions:
+            if self.transactions.check_count < MAX_ROUNDS_PER_TRANSACTION_WORKLOAD:
+                return
+            self.stop_transactions()
+        if self.cluster.query_admin("upgrade", "status")["format_level"] >= FEATURE_FORMAT_VERSION:
+            balancing.enable_balancing(self.cluster)
+            self.transactions = TransactionWorkload(self.cluster, self.client_context,
+                                                    next(self.workload_indexes))
+
+    def stop_transactions(self) -> None:
+        if self.transactions:
+            self.transactions.wait_for_compaction()
+            self.transaction_counts += self.transactions.count_results()
+            self.transactions.delete_topics()
+            self.transactions = None
+
+    def expect_refused_revert(self) -> None:
+        result = self.cluster.run_admin("upgrade", "revert", expected_status=1)
+        self.log_fault("refused_revert", result.stderr.strip())
+        assert self.cluster.query_admin("upgrade", "status")["format_level"] == (
+            FEATURE_FORMAT_VERSION)
+
+    def roll_fleet(self) -> None:
+        self.releases.roll_fleet(self.other_build)
+
+    def unbalance_cluster(self) -> None:
+        node_ids = self.feature_generator.sample(self.cluster.node_ids, 3)
+        self.log_fault("unbalance", node_ids)
+        balancing.unbalance_topic(self.cluster, IDLE_TOPIC, node_ids)
+
+    def inject_faults(self) -> None:
         first_step = self.generator.choice([self.roll_nodes, self.damage_node, self.damage_node,
                                             self.restore_node, self.change_membership, None])
         if first_step:
@@ -185,10 +250,24 @@ def count_background_work(cluster: FaultCluster) -> dict[str, int]:
             "segment_deletions": cluster.read_log(MEASURED_NODE_ID).count("event=segments_deleted")}
 
 
+def measure_resources(cluster: FaultCluster) -> resources.Sample:
+    """Omits the segments of the topics that keep all of their records."""
+    topic_ids = [topic["topic_id"] for topic in cluster.query_admin("topic", "list")["topics"]
+                 if topic["name"].startswith(("permanent", IDLE_TOPIC, "transfers-"))]
+    return {**resources.measure_process(cluster.get_pid(MEASURED_NODE_ID)), "disk_bytes": sum(
+        resources.measure_directory(cluster.get_data_directory(node_id), topic_ids)
+        for node_id in cluster.node_ids)}
+
+
 def run_soak(directory: Path, duration: float, seed: int, binaries: list[Path],
-             is_secure: bool = False, **settings: Any) -> dict[str, object]:
+             is_secure: bool = False, has_features: bool = True,
+             min_round_count: int = MIN_ROUND_COUNT, **settings: Any) -> dict[str, object]:
+    """has_features adds those of FEATURE_FORMAT_VERSION, while that format is active.
+
+    Fewer than MIN_ROUND_COUNT rounds have too few samples for the check of resources.
+    """
     directory.mkdir(parents=True)
-    binaries = [VRLOG, *(binaries or [copy_as_new_build(VRLOG, directory / "vrlog")])]
+    binaries = [VRLOG, copy_as_new_build(VRLOG, directory / "vrlog"), *binaries]
     oldest_binary = min(binaries, key=lambda binary: list_formats(binary)[-1])
     retention_seconds = min(max(int(duration / 8), 10), 90)
     samples: list[resources.Sample] = []
@@ -200,33 +279,37 @@ def run_soak(directory: Path, duration: float, seed: int, binaries: list[Path],
         elif is_secure:
             # Together with the user's grants, it would block each revert.
             cluster.run_admin("cluster", "alter", "--config=acl.restrict.anonymous=false")
+        if is_secure:
+            # A right on transactional IDs would block each revert too.
+            cluster.run_admin("user", "grant", security.USER_NAME, "write", "--resource=cluster",
+                              "--prefix=")
         create_topics(cluster, retention_seconds)
-        topic_id = cluster.query_admin("topic", "describe", "permanent")["topic_id"]
-        injector = FaultInjector(cluster, binaries, seed)
-        with fill_shards(cluster) as idle, Workload(cluster, seed=seed) as workload:
+        cluster.create_topic(IDLE_TOPIC, IDLE_PARTITION_COUNT)
+        workload = Workload(cluster, seed=seed, idle_topic=IDLE_TOPIC)
+        injector = FaultInjector(cluster, binaries, seed, ClientContext(**workload.context))
+        with fill_shards(cluster) as idle, workload:
             start_time = time.monotonic()
             while (progress := min((time.monotonic() - start_time) / max(duration, 1),
-                                   len(samples) / MIN_ROUND_COUNT)) < 1:
-                injector.run_round(progress)
-                cluster.wait_until_recovered()
+                                   len(samples) / min_round_count)) < 1:
+                injector.run_round(progress, has_features)
                 workload.wait_for_progress()
                 cluster.verify_replicas()
                 injector.topics.check_topics()
-                samples.append(resources.measure_process(cluster.get_pid(MEASURED_NODE_ID)))
+                samples.append(measure_resources(cluster))
                 samples[-1]["descriptor_count"] -= len(idle[MEASURED_NODE_ID].sockets)
-                samples[-1]["disk_bytes"] = sum(
-                    resources.measure_directory(cluster.get_data_directory(node_id), topic_id)
-                    for node_id in cluster.node_ids)
                 print(time.strftime("%T"), f"round={len(samples)}", samples[-1], flush=True)
+            injector.stop_transactions()
         wait_until(lambda: not injector.topics.list_leaked_replicas(), "deletion of replicas")
         background_work = count_background_work(cluster)
     medians = {name: resources.compute_quarter_medians(samples, name) for name in samples[0]}
     report: dict[str, object] = {
         "seed": seed, "round_count": len(samples), "fault_counts": injector.fault_counts,
         "event_counts": workload.count_events(), "quarter_medians": medians,
+        "transaction_counts": injector.transaction_counts,
         "background_work": background_work, "topic_change_count": injector.topics.change_count}
-    growing_resources = resources.find_growing_resources(samples, duration)
-    assert not growing_resources, f"{growing_resources=} report={json.dumps(report)}"
+    if len(samples) >= MIN_ROUND_COUNT:
+        growing_resources = resources.find_growing_resources(samples, duration)
+        assert not growing_resources, f"{growing_resources=} report={json.dumps(report)}"
     return report
 
 

@@ -11,10 +11,11 @@ import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 from harness.commands import SOURCE_DIRECTORY, wait_until
 from harness.faults.checker import PartitionHistory, find_violations
-from harness.faults.client_context import Record
+from harness.faults.client_context import Record, split_partition
 from harness.faults.cluster import FaultCluster
 from harness.faults.history import PRODUCERS, Append, HistoryWriter, parse_event, read_events
 from harness.faults.produce_connection import TIMESTAMP, ProduceConnection
@@ -23,6 +24,7 @@ from harness.faults.produce_connection import TIMESTAMP, ProduceConnection
 CLIENTS = (*PRODUCERS, "confluent-tail", "python-tail", "replay", "lister", "searcher",
            "committer", "member", "sampler")
 MIN_PARALLEL_CHECK_SIZE = 100 << 20
+IDLE_TOPIC_RATE = 1
 
 
 def check_partition(history_path: Path, min_format_version: int, partition: str,
@@ -34,7 +36,9 @@ def check_partition(history_path: Path, min_format_version: int, partition: str,
 class Workload:
     """Uses every topic of the cluster, from __enter__ to __exit__, which checks the history."""
 
-    def __init__(self, cluster: FaultCluster, rate: float = 200, seed: int = 0) -> None:
+    def __init__(self, cluster: FaultCluster, rate: float = 200, seed: int = 0,
+                 idle_topic: str = "") -> None:
+        """idle_topic gets IDLE_TOPIC_RATE records a second, and is read only at the end."""
         self.cluster = cluster
         self.history_path = cluster.history_path
         self.log_path = cluster.directory / "clients.log"
@@ -43,16 +47,24 @@ class Workload:
             for topic in cluster.query_admin("topic", "list")["topics"]
             for index in range(topic["partition_count"])}
         self.min_format_version = cluster.get_format_floor()
-        self.partitions = list(self.retention_seconds)
-        self.context = {"history_path": str(self.history_path), "bootstrap": cluster.bootstrap,
-                        "admin": cluster.admin, "partitions": self.partitions, "rate": rate,
-                        "seed": seed, "tls_directory": str(cluster.tls_directory)}
+        self.idle_partitions = [partition for partition in self.retention_seconds
+                                if split_partition(partition)[0] == idle_topic]
+        self.partitions = [partition for partition in self.retention_seconds
+                           if partition not in self.idle_partitions]
+        self.context: dict[str, Any] = {
+            "history_path": str(self.history_path), "bootstrap": cluster.bootstrap,
+            "admin": cluster.admin, "partitions": self.partitions, "rate": rate, "seed": seed,
+            "tls_directory": str(cluster.tls_directory)}
 
     def __enter__(self) -> "Workload":
         self.history_path.write_text("")
+        contexts = [self.context]
+        if self.idle_partitions:
+            contexts.append({**self.context, "partitions": self.idle_partitions,
+                             "rate": IDLE_TOPIC_RATE})
         with self.log_path.open("w") as log:
             self.process = subprocess.Popen(
-                [sys.executable, "-m", "harness.faults.client_process", json.dumps(self.context)],
+                [sys.executable, "-m", "harness.faults.client_process", *map(json.dumps, contexts)],
                 cwd=SOURCE_DIRECTORY / "tests", stdin=subprocess.PIPE, stderr=log)
         try:
             self.wait_for_events({*CLIENTS, *self.partitions}, 0, 0)
@@ -95,7 +107,8 @@ class Workload:
                 # position may be inside a line.
                 event = parse_event(line) if line.startswith(b"[") else None
                 if isinstance(event, Append):
-                    if event.start_time > start_time and not event.error:
+                    if (event.start_time > start_time and not event.error
+                            and event.partition not in self.idle_partitions):
                         pending_names.difference_update((event.client, event.partition))
                 elif event:
                     pending_names.discard(event.client)
@@ -125,8 +138,8 @@ class Workload:
 
     def check_history(self) -> None:
         is_large = self.history_path.stat().st_size >= MIN_PARALLEL_CHECK_SIZE
-        with ProcessPoolExecutor(4) if is_large else ThreadPoolExecutor(1) as executor:
+        with ProcessPoolExecutor(8) if is_large else ThreadPoolExecutor(1) as executor:
             violations = list(itertools.chain.from_iterable(executor.map(
                 functools.partial(check_partition, self.history_path, self.min_format_version),
-                self.partitions, self.retention_seconds.values())))
+                self.retention_seconds, self.retention_seconds.values())))
         assert not violations, "\n".join([f"violations in {self.history_path}:", *violations])
