@@ -34,6 +34,13 @@ bool Replica::suspects_primary() const {
   if (is_primary()) return now_ > current_.deadline && !reaches_majority();
   if (now_ > current_.deadline + get_replica_timeout()) return true;
   if (is_view_primary()) {
+    // A restored member cannot vote at its view floor, and its request alone is no majority.
+    const auto needs_later_view = [this](const Peer& peer) {
+      return peer.is_connected_member() && peer.heartbeat.vote_scope == VoteScope::kAllMembers &&
+             peer.heartbeat.view == view_ && peer.heartbeat.requests_view_change;
+    };
+    if (now_ > current_.deadline && !current_.target && peers_.count_peers(needs_later_view) > 0)
+      return true;
     // A state transfer or a stalled write takes longer than another view change.
     return !may_lead_view() || !reaches_majority() ||
            (now_ > current_.deadline && !leadership_.reaches_voting_quorum(get_vote_scope())) ||

@@ -33,5 +33,27 @@ TEST(RestoreConfirmation, OfOneTopicLeavesOtherSoleReplicasWaiting) {
   confirm_one_of_two_topics({2});
 }
 
+// Bug 4771. Two members first hear each other in a view that has begun, so they cannot vote in it.
+// That view needs their votes, and their requests to leave it are no majority.
+TEST(RestoreConfirmation, EndsAViewInWhichAMinorityCannotVote) {
+  const NodeIds members{1, 2, 3, 4, 5};
+  for (const int node : {1, 2, 3, 4}) {
+    FaultCluster cluster({.node_count = 5, .control_nodes = members});
+    cluster.back_up_nodes(members);
+    cluster.append_value(1, "lost");
+    cluster.run_for(3s);
+    cluster.cut_links({node}, {node + 1});
+    cluster.restore_nodes(members, environment::RestoreLevel::kFile);
+    cluster.run_for(300ms);
+    cluster.heal_links();
+    cluster.run_for(1s);
+    for (const int member : members) cluster.call_admin(member, "node.confirm_restore");
+    const Duration start_time = cluster.world.get_elapsed_time();
+    EXPECT_EQ(cluster.append_value(1, "new"), 0);
+    // The replica timeout ends any view after 10 s.
+    EXPECT_LT((cluster.world.get_elapsed_time() - start_time) / 1ms, 5000) << "node=" << node;
+  }
+}
+
 }  // namespace
 }  // namespace vrlog::control
