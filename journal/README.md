@@ -69,7 +69,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [retention-clock](design/retention-clock.md): record ages that no clock jump changes.
 - [one-flush](design/one-flush.md): one flush before the acknowledgement, and the design that lost.
 - [record-rounds](design/record-rounds.md): the durable record of a view change in one round.
-- [write-once](design/write-once.md): writing large batches once, in files that become segments.
+- [write-once](design/write-once.md): writing large batches once, in files that become segments: built, measured and removed before 1.6.0.
 - [single-records](design/single-records.md): the cost of one record a request.
 - [log-compaction](design/log-compaction.md): compaction as a committed command.
 

@@ -46,7 +46,7 @@ These ran beside builds, two runs each, with the switches of `63502d4` (removed 
 
 ## What bounds it now
 
-The device wrote 680 B for each 100 B record, or 2,300 MB/s, until batches were [written once](write-once.md). That page also has the gain of
+The device wrote 680 B for each 100 B record, or 2,300 MB/s. [Writing batches once](write-once.md) halved that, and was removed again. That page also has the gain of
 three smaller changes, which came from one profile of `batched`:
 
 | Share of the CPU | Change |

@@ -66,7 +66,7 @@ The rows "None" and "B", and the two with one run, shared their rounds; so did a
 - **Slices** raised the WAL's rounds from 514 to 938 a second, and lowered the TCP segments by 9%. The kept slice grows with the loop's other work, so that background jobs cannot starve clients.
 - **Earlier pacing** costs latency where the target is decided. At 130,000/s, B had a p50 of 4.5 and 3.6 ms and a p99 of 12.5 and 10 ms, against 3.5 and 3.7, and 8.5 and 11.
 - **The allocation cache** left the allocator at 4.0% of the profile. Its cost is in blocks above 1 KiB, such as entries. Prefetching moved `dispatch_produce` from 2.4% to 1.9%.
-- **Copies of up to 128 KiB**, the size of the copy area, followed from this run, and are timed below. They need no format. A node that writes 32 to 128 KiB a round now writes its WAL twice.
+- **Copies of up to 128 KiB**, the size of the copy area, followed from this run, are timed below, and were reverted. A node that wrote 32 to 128 KiB a round wrote its WAL twice.
 
 Reading with `MSG_PEEK` would avoid the bare ACK that `recv` sends after two unanswered requests, which was 3 to 5% of profiles on a loaded machine. It needs a second system call for every read, and was not built.
 
@@ -84,6 +84,7 @@ Commit `ef7d4f69` has a switch for each kept change. Three alternating runs of 2
 That is less than the fixed slices gained above. One profile had 581 WAL rounds a second, so the growth of the slice probably gives most of it back.
 
 **My guess about the end block was not confirmed.** The larger copies have no gain beyond the spread, and encoding them takes 1.9% of the profile.
+Their commit `3f07bc05` was therefore reverted before 1.6.0, and `max_copied_write_size` is 32 KiB again.
 
 ## Why not 45%
 

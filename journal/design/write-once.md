@@ -1,5 +1,25 @@
 # Writing large batches once
 
+## Decision
+
+**Batch files were built, measured and removed before 1.6.0.** No release has them, and format 8 has no `WalReference`. Commit `1a5571ee` is the last one with
+the code, its tests and its section in `docs/internals/segments.md`.
+
+They saved 47% of the device's bytes: 356 for a record instead of 667. Against that stood:
+
+| Cost | Detail |
+|---|---|
+| No demonstrated gain in rate | It was within the spread in the rounds below. On `1a5571ee`, `batched` reached 2.25 million records a second against 2.60 for 1.5.0; the cause was not traced. |
+| A slower restart | 3.0 s instead of 1.2 s after a SIGKILL under full load, before references were limited to 160 MiB. |
+| An open loss of records | After a copy of a directory without its hard links, damage and a second crash. Replay removed the segment, which was the only intact copy. |
+| A regression on full disks | After a crash and a boot on a full disk, retention did not free a batch file, so appends stayed refused. |
+| A leak | A file with abandoned entries kept its space while its shard was idle. |
+| No real power cut | Only simulated ones had tested the recovery. |
+
+The first four rows of the [measurements](#measurements) do not depend on batch files, and their changes stay. So does a fix that the simulator found
+beside them: publishing a range file syncs the directories above it (`CompactionOfCarriedRecords.FirstRangeFileSurvivesAPowerLoss`).
+The simulator has its earlier transfer rates and its earlier share of old formats again. The rest of this page describes the removed design.
+
 ## Problem
 
 Each replica wrote a batch to the WAL and again to a segment: 667 bytes on the device for a record of 100 bytes on three replicas.
@@ -14,7 +34,7 @@ With 500 records a request, that was all of the device's bandwidth, and Kafka wi
 | One file for the large entries of a shard, and segments that refer to it | The fewest device writes. Retention, moves, repair and parity all work on one partition's files, so it needs garbage collection across partitions, whose defect would lose data on every replica at once. Not built. |
 | **A file for each partition that becomes its segment, and a reference in the WAL** | Segments keep their format, so reads, compaction, transfers and a revert do not change. It costs a sync for each partition. [An earlier prototype](segment-writes.md) had no recovery. |
 
-[segments.md](../../docs/internals/segments.md#batch-files) describes the result. These choices kept it small:
+The last option was built. These choices kept it small:
 
 - **A hard link instead of one name.** Boot removes the segments beyond the checkpoint before it replays their entries, and retention deletes segments on a full disk before a checkpoint. With a second name, neither can destroy what the WAL refers to.
 - **No truncation in a view change.** The first design copied uncommitted entries to the WAL and then truncated, which can wait for a ring that waits for the same checkpoint. Now the segment just ends, and the truncation follows when no reference is left.

@@ -66,7 +66,7 @@ invariant of the simulator was relaxed. All 98 mutation patches still apply. Fil
 | The rollback of a divergent build, in format 5 instead of 6 | **Narrower** | The old size check was wrong in format 6, but the repair is no longer tested there. To restore it, run both formats, and compare `stored_bytes` only in format 5. |
 | CI: three fixed mutations, and fixed seeds for property tests and fuzzers | **Weaker over time** | One run has the same budget, but the other 95 mutations now run only in `make test-mutations`, and the property tests never get new inputs. |
 | CI: stages beside each other, and more workers | As strict | Every stage still runs and sets the exit status. |
-| The simulator uses batch files in 5 of 11 seeds | **Weaker in two respects** | Their `transfer_rate` is 16 times higher, after a seed ran out of time; each entry is about 14 times larger there. They also force the newest format, so 22% of the seeds draw their format instead of 40%, with the same seed count. |
+| The simulator uses batch files in 5 of 11 seeds | **Weaker in two respects** | Their `transfer_rate` is 16 times higher, after a seed ran out of time; each entry is about 14 times larger there. They also force the newest format, so 22% of the seeds draw their format instead of 40%, with the same seed count. Both were undone when [batch files were removed](../design/write-once.md#decision). |
 | The simulator's new faults: automatic balancing, and damage in batch files | Stricter | The observer also checks entries that the WAL only refers to. `finalize_after_revert` remains, so the simulator would not notice a return of 4751. |
 | `Permits.LimitTheRateOfUpgrades` is deleted | Replaced with reason | The rate no longer exists. `PermitWindowTest.*` checks exact counts and the exemption of a drain. |
 | `GroupTimersTest` | **Slightly weaker** | Its four timers no longer cross the end of a batch. It needs more than the 16 steps of a simulated slice. |

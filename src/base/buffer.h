@@ -56,9 +56,6 @@ class BufferBuilder {
  public:
   BufferBuilder() = default;
   explicit BufferBuilder(std::size_t capacity) { reserve(capacity); }
-  // Uses memory until the content exceeds capacity.
-  BufferBuilder(std::shared_ptr<std::uint8_t[]> memory, std::size_t capacity)
-      : data_(std::move(memory)), capacity_(capacity) {}
   BufferBuilder(BufferBuilder&& other) noexcept { *this = std::move(other); }
   BufferBuilder& operator=(BufferBuilder&& other) noexcept {
     data_ = std::move(other.data_);

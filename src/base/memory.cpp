@@ -14,7 +14,7 @@ namespace {
 
 constexpr std::size_t kMinPooledSize = std::size_t{128} << 10U;
 constexpr std::size_t kMaxPooledSize = std::size_t{16} << 20U;
-// The free memory of the pools of small pages together, and that of huge pages.
+// The free memory of all pools together.
 constexpr std::size_t kMaxFreeSize = std::size_t{32} << 20U;
 constexpr std::size_t kPoolsPerDoubling = 4;
 
@@ -44,10 +44,7 @@ struct Pools {
 
   std::shared_ptr<BufferPool::Budget> budget = std::make_shared<BufferPool::Budget>(kMaxFreeSize);
   std::vector<BufferPool> by_size;
-  // Zeroing a huge page for each direct write would cost more than encoding it, so the frames of
-  // large batches must not displace them.
-  BufferPool huge_pages{map_huge_pages, kHugePageSize,
-                        std::make_shared<BufferPool::Budget>(kMaxFreeSize)};
+  BufferPool huge_pages{map_huge_pages, kHugePageSize, budget};
 };
 
 // They are never destroyed, because other threads may allocate while the process exits.

@@ -65,7 +65,6 @@ enum class Feature : std::uint8_t {
   kFailureCodes = 8,          // ErrorCause and ReplicaProblem accompany the messages.
   kTopicState = 8,            // TopicDefinition::state
   kTransactions = 8,          // partition::TransactionTable, and the coordinators' transactions
-  kBatchFiles = 8,            // storage::WalReference
   kCompaction = 8,            // CompactCommand, range files, sparse batches, and timestamp limits
   kAutoBalance = 8,           // Assignment::is_pinned, and the automatic RebalanceState
   kFleetRolls = 8,            // FleetRoll, RollStep and NodeReport::load

@@ -98,9 +98,6 @@ class Disk {
   // Atomically swaps two files of different directories. A sync of the directory of second makes it
   // durable. Returns kUnavailable if the file system cannot do that.
   virtual Result<> exchange_paths(const std::string& first, const std::string& second) = 0;
-  // Gives a file a second name, which a sync of its directory makes durable. Returns kUnavailable
-  // if the file system cannot do that.
-  virtual Result<> link_path(const std::string& from, const std::string& to) = 0;
   // Removes a file or an empty directory.
   virtual Result<> remove_path(const std::string& path) = 0;
   virtual Result<> create_directory(const std::string& path) = 0;

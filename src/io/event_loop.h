@@ -32,9 +32,7 @@ enum class DiskPriority : std::uint8_t {
   // For batches that can take many milliseconds. It yields its core to the event loops.
   kLargeDecompression,
   // For log compaction, which yields its core in the same way.
-  kCompaction,
-  // For the batches of large entries, which clients wait for.
-  kBatchFile
+  kCompaction
 };
 
 // Runs blocking jobs off the event loop, one at a time and in order. Different queues run

@@ -65,11 +65,6 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
   }
 
   Result<> apply_entry(const format::Entry& entry) override {
-    return apply_stored_entry(entry, nullptr);
-  }
-
-  Result<> apply_stored_entry(const format::Entry& entry,
-                              const std::shared_ptr<storage::BatchFile>& file) override {
     // The initial state takes the role of a checkpoint.
     if (entry.op == Op{1}) segments_.get_recovery().adopt_range({});
     const FormatVersion next_version = vsr::get_next_format_version(entry);
@@ -82,14 +77,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     if (entry.kind == format::EntryKind::kCommand) {
       const Command command = TRY(format::decode_value<Command>(entry.body, entry.version));
       context_.sealed_transactions.reset();
-      const auto apply_value = [&]<typename Value>(const Value& value) {
-        if constexpr (std::same_as<Value, AppendCommand>) {
-          return this->apply_append(value, file);
-        } else {
-          return this->apply_command(value);
-        }
-      };
-      TRY(std::visit(apply_value, command));
+      TRY(std::visit([this](const auto& value) { return this->apply_command(value); }, command));
       compactor_.handle_log_change();
     }
     if (vsr::get_next_format_version(entry) < ExpiredProducers::kFirstVersion) {
@@ -298,15 +286,14 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
         preview_retention(log_, context_.config, request, context_.get_log_time()));
   }
 
-  Result<> apply_append(const AppendCommand& command,
-                        const std::shared_ptr<storage::BatchFile>& file) {
+  Result<> apply_command(const AppendCommand& command) {
     const Offset first_offset = log_.end_offset;
     TRY(context_.state.apply_command(command));
     // The segments are ahead after an import, and while boot replays what they already hold.
     if (command.starts_segment && segments_.get_range().end == first_offset) {
       segments_.seal_segment();
     }
-    TRY(segments_.append_entry_batches(command.batches, log_.layouts.back().layout, file));
+    TRY(segments_.append_entry_batches(command.batches, log_.layouts.back().layout));
     context_.statistics.appended_bytes += command.batches.size();
     fetch_handler_.wake_fetches();
     return {};
@@ -366,14 +353,6 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
   Lifetime lifetime_;
 };
 
-// Returns a command without batches for any other entry.
-AppendCommand decode_append(const format::Entry& entry) {
-  if (entry.kind != format::EntryKind::kCommand) return {};
-  const Result<Command> command = format::decode_value<Command>(entry.body, entry.version);
-  const auto* append = command ? std::get_if<AppendCommand>(&*command) : nullptr;
-  return append != nullptr ? *append : AppendCommand{};
-}
-
 }  // namespace
 
 std::unique_ptr<Partition> create_partition(GroupId group, std::string directory,
@@ -382,9 +361,12 @@ std::unique_ptr<Partition> create_partition(GroupId group, std::string directory
   return std::make_unique<SegmentPartition>(group, std::move(directory), host, cache, clock);
 }
 
-Buffer get_entry_batches(const format::Entry& entry) { return decode_append(entry).batches; }
-
-bool starts_segment(const format::Entry& entry) { return decode_append(entry).starts_segment; }
+Buffer get_entry_batches(const format::Entry& entry) {
+  if (entry.kind != format::EntryKind::kCommand) return {};
+  const Result<Command> command = format::decode_value<Command>(entry.body, entry.version);
+  const auto* append = command ? std::get_if<AppendCommand>(&*command) : nullptr;
+  return append != nullptr ? append->batches : Buffer();
+}
 
 Result<vsr::OffsetRange> check_snapshot(const Buffer& snapshot, FormatVersion version) {
   const LogState log = TRY(decode_snapshots({snapshot}, version)).log;

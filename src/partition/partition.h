@@ -5,7 +5,6 @@
 
 #include "partition/topic_config.h"
 #include "storage/checkpoint_format.h"
-#include "storage/segment/batch_file.h"
 #include "storage/segment/segment_cache.h"
 #include "vsr/state_machine.h"
 
@@ -36,10 +35,6 @@ class Partition : public vsr::StateMachine {
   // directory is removed or passed to another process.
   virtual void close_segments(Task on_closed) = 0;
 
-  // Like apply_entry, for an entry whose batches are being written to file.
-  virtual Result<> apply_stored_entry(const format::Entry& entry,
-                                      const std::shared_ptr<storage::BatchFile>& file) = 0;
-
   // Call it on every replica. Retention deletes nothing before the first call.
   virtual void set_config(const TopicConfig& config) = 0;
 
@@ -56,8 +51,6 @@ std::unique_ptr<Partition> create_partition(GroupId group, std::string directory
 
 // Returns the batches that entry appends, if any.
 Buffer get_entry_batches(const format::Entry& entry);
-// Returns whether they start a segment.
-bool starts_segment(const format::Entry& entry);
 
 // Returns the error that load_snapshot would, such as kUnsupportedVersion for a retained segment
 // layout that this build cannot read. Otherwise returns the offsets that the snapshot retains.

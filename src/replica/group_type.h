@@ -3,7 +3,6 @@
 #include <memory>
 
 #include "storage/data_directory.h"
-#include "storage/segment/batch_file.h"
 #include "storage/segment/segment_cache.h"
 #include "vsr/state_machine.h"
 
@@ -39,13 +38,6 @@ class GroupType {
   virtual bool is_read(const vsr::Request& /*request*/) const { return false; }
   // Returns the record batches that entry appends, if any.
   virtual Buffer get_entry_batches(const format::Entry& /*entry*/) const { return {}; }
-  // Whether the batches of entry start a segment on every replica.
-  virtual bool starts_segment(const format::Entry& /*entry*/) const { return false; }
-  // Applies entry. file is null, or is where the store writes its batches.
-  virtual Result<> apply_entry(vsr::StateMachine& machine, const format::Entry& entry,
-                               const std::shared_ptr<storage::BatchFile>& /*file*/) const {
-    return machine.apply_entry(entry);
-  }
   // Returns the first offset that a client of machine can read.
   virtual Offset get_low_watermark(const vsr::StateMachine& /*machine*/) const { return {}; }
 };

@@ -26,18 +26,7 @@ struct StorageOptions {
   std::uint64_t min_overlapping_write_size = 128 << 10;
   // A write of at most this size is durable after one flush, and is written twice. A larger one is
   // written once, and waits for a second flush. See journal/design/one-flush.md.
-  std::uint64_t max_copied_write_size = 128 << 10;
-  // Each entry adds its size minus min_batch_file_entry_size to the credit of its replica. From
-  // when that reaches batch_file_credit until it is 0 again, the replica's batches are written
-  // once, to a BatchFile. See journal/design/write-once.md.
-  std::uint64_t min_batch_file_entry_size = 64 << 10;
-  std::uint64_t batch_file_credit = 4 << 20;
-  // An append would wait for their compression, which a segment's writer can defer instead. Only
-  // the simulator sets it, because its entries are too small to be sampled.
-  bool batch_files_take_compressible_entries = false;
-  // A batch file is closed after one to two times this long without an entry.
-  Duration batch_file_idle_timeout = 5s;
-  std::size_t max_open_batch_files = 128;
+  std::uint64_t max_copied_write_size = 32 << 10;
   // From this many groups with applied entries in the WAL, their checkpoints share state writes.
   std::size_t min_batching_group_count = 256;
   // From this many replicas in a shard, checkpoints carry the records of slow partitions. Fewer

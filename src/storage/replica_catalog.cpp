@@ -23,8 +23,6 @@ ReplicaCatalog::ReplicaCatalog(StoreContext& context, ShardImage& image, Callbac
     context.record_version(
         std::max(replica.record->state.format_version, replica.checkpoint.version));
     live_slots_[group] = &slot;
-    for (const auto& [name, file] : replica.batch_files)
-      ensure_batch_writer(slot).add_recovered_file(name, file);
     if (replica.checkpoint.id != format::CheckpointId{}) {
       slot.live->checkpoints.push_back(std::move(replica.checkpoint));
     }
@@ -63,7 +61,6 @@ void ReplicaCatalog::retire_replica(ReplicaSlot& slot) {
     if (pending.replaced) slot.retained_checkpoints.push_back(*std::move(pending.replaced));
   }
   context_.wal.discard_entries(slot.live->index);
-  if (BatchFileWriter* writer = find_batch_writer(slot.group)) writer->drop_entries();
   slot.files.cancel_work();
   slot.live.reset();
   live_slots_.erase(slot.group);
@@ -120,18 +117,8 @@ void ReplicaCatalog::delete_replica_files(ReplicaSlot& slot, bool is_removed, Ta
         },
         std::move(on_deleted));
   };
-  // A job in flight could create a batch file again.
-  auto stop_writer = [this, &slot, delete_files = std::move(delete_files)]() mutable {
-    BatchFileWriter* writer = find_batch_writer(slot.group);
-    if (writer == nullptr) return delete_files();
-    writer->wait_for_jobs([this, &slot, delete_files = std::move(delete_files)]() mutable {
-      if (context_.is_closing) return;
-      batch_writers_.erase(slot.group);
-      delete_files();
-    });
-  };
   context_.records.write_slot(slot.index, ReplicaTombstone{slot.group, is_removed}, context_.level,
-                              std::move(stop_writer));
+                              std::move(delete_files));
 }
 
 void ReplicaCatalog::write_initial_record(ReplicaSlot& slot) {
@@ -143,8 +130,6 @@ void ReplicaCatalog::write_initial_record(ReplicaSlot& slot) {
   auto activate_replica = [this, &slot, record] {
     slot.live.emplace(record, context_).checkpoints = std::exchange(slot.retained_checkpoints, {});
     live_slots_[slot.group] = &slot;
-    if (BatchFileWriter* writer = find_batch_writer(slot.group); writer && !context_.is_closing)
-      writer->start_replica(record.state.checkpoint.entry.op);
     finish_change(slot);
   };
   auto create_directories = [this, &slot, activate_replica] {

@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "storage/batch_file_writer.h"
 #include "storage/replica_slot.h"
 
 namespace vrlog::storage {
@@ -40,17 +39,6 @@ class ReplicaCatalog {
   WalPosition get_pinned_position() const;
   std::vector<FileQueue*> list_file_queues();
 
-  // Only the groups that have had a large entry have a writer.
-  std::map<GroupId, BatchFileWriter>& get_batch_writers() { return batch_writers_; }
-  BatchFileWriter* find_batch_writer(GroupId group) {
-    const auto found = batch_writers_.find(group);
-    return found == batch_writers_.end() ? nullptr : &found->second;
-  }
-  BatchFileWriter& ensure_batch_writer(const ReplicaSlot& slot) {
-    const Op checkpoint = slot.live->durable.checkpoint.entry.op;
-    return batch_writers_.try_emplace(slot.group, context_, slot.group, checkpoint).first->second;
-  }
-
  private:
   void retire_replica(ReplicaSlot& slot);
   void start_change(ReplicaSlot& slot);
@@ -68,7 +56,6 @@ class ReplicaCatalog {
   std::set<std::uint32_t> free_slots_;
   std::deque<ReplicaSlot*> unassigned_slots_;
   bool is_table_growing_ = false;
-  std::map<GroupId, BatchFileWriter> batch_writers_;
   Lifetime lifetime_;
 };
 

@@ -1,7 +1,6 @@
 #include "storage/schemas.h"
 
 #include "format/catalog.h"
-#include "storage/batch_file_format.h"
 #include "storage/checkpoint_format.h"
 #include "storage/wal_format.h"
 
@@ -13,7 +12,6 @@ void register_schemas(format::Catalog& catalog) {
   catalog.add_type<CheckpointPart>("storage.CheckpointPart");
   catalog.add_type<CheckpointRoot>("storage.CheckpointRoot");
   catalog.add_type<NodeFile>("storage.NodeFile");
-  catalog.add_type<WalReference>("storage.WalReference");
   catalog.add_type<WalSummary>("storage.WalSummary");
 }
 

@@ -72,7 +72,6 @@ class ShardInspector {
     }
     TRY(read_overflow_files());
     for (const ScannedEntry& scanned : image_.scan.entries) add_entry(scanned.entry);
-    describe_batch_files();
     for (RecoveredReplica& replica : shard_.replicas) {
       if (!replica.state || replica.is_checkpoint_lost)
         replica.orphaned_contents = log_scan_.copy_all_contents(replica.group);
@@ -175,35 +174,6 @@ class ShardInspector {
         ->entries.push_back(entry);
   }
 
-  void describe_batch_files() {
-    for (const ScannedEntry& scanned : image_.scan.entries) {
-      if (!scanned.reference) continue;
-      RecoveredBatchFile& file =
-          image_.replicas.at(scanned.entry.group).batch_files[scanned.reference->file];
-      file.last_op = std::max(file.last_op, scanned.entry.op);
-      file.size += scanned.entry.frame.size();
-    }
-    for (const RecoveredReplica& recovered : shard_.replicas) {
-      ReplicaImage& replica = image_.replicas.at(recovered.group);
-      if (replica.batch_files.empty()) continue;
-      const format::DurableState& state = replica.record->state;
-      const bool is_intact = !image_.is_restored && !recovered.is_checkpoint_lost &&
-                             state.damage == format::LogDamage{};
-      const bool has_runs = recovered.checkpoint && !recovered.checkpoint->runs.empty();
-      for (auto& [name, file] : replica.batch_files) {
-        if (is_intact) {
-          file.adopted_end =
-              has_runs ? recovered.checkpoint->runs.front().start : state.checkpoint.end_offset;
-          continue;
-        }
-        // A later boot may be able to read more of the file.
-        file.last_op = std::max(file.last_op, state.checkpoint.entry.op + 1);
-        for (const format::LostEntry& head : state.damage.lost_heads)
-          file.last_op = std::max(file.last_op, head.id.op);
-      }
-    }
-  }
-
   Result<> read_overflow_files() {
     image_.overflow_files =
         TRY(scan_overflow_files(disk_, image_.path, make_scan_options(), read_errors_));
@@ -263,7 +233,6 @@ class ShardInspector {
       image_.needs_new_wal = true;
       return {};
     }
-    TRY(resolve_references(disk_, image_.path, image_.scan, read_errors_));
     TRY(detect_restore());
     const bool has_all_evidence = has_scanned_earlier_losses();
     apply_damage();
@@ -399,7 +368,6 @@ class ShardInspector {
         recovered.move_marker = marker;
         recovered.is_moved = true;
       }
-      if (const auto batch_file = parse_batch_file_name(name)) replica.batch_files[*batch_file];
       replica.has_directories |= file_path == get_segment_path(path);
       if (name == kIncomingName ||
           (name.starts_with(kCheckpointPrefix) && name != checkpoint_name)) {

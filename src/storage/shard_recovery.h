@@ -1,6 +1,5 @@
 #pragma once
 
-#include "storage/batch_file_format.h"
 #include "storage/checkpoint_log_file.h"
 #include "storage/data_directory.h"
 #include "storage/record_table.h"
@@ -24,7 +23,6 @@ struct ReplicaImage {
   StoredCheckpoint checkpoint;
   std::vector<SharedPart> orphaned_parts;
   std::vector<std::string> obsolete_files;
-  std::map<BatchFileName, RecoveredBatchFile> batch_files;
 };
 
 struct ShardImage {

@@ -1,7 +1,6 @@
 // The writing phase of a shard's boot.
 #include "base/log.h"
 #include "base/probe.h"
-#include "storage/segment/segment_file.h"
 #include "storage/shard_recovery.h"
 #include "storage/wal_copies.h"
 #include "storage/wal_end_file.h"
@@ -128,19 +127,6 @@ Result<> sync_last_log_file(io::Disk& disk, const ShardImage& image) {
   return file->sync_data();
 }
 
-// The replay removes the segment, which may be the only name of a referenced batch file.
-Result<> restore_batch_file_names(io::Disk& disk, const std::string& path,
-                                  const ReplicaImage& replica) {
-  for (const auto& [name, file] : replica.batch_files) {
-    if (file.size == 0) continue;
-    const SegmentName segment{get_segment_path(path), {}, name.base_offset, kBlockLayout};
-    Result<> linked = disk.link_path(segment.get_data_path(), name.get_path(path));
-    if (!linked && linked.error().code == ErrorCode::kIo) return linked;
-    TRY(disk.sync_directory(path));
-  }
-  return {};
-}
-
 Result<> prepare_replica_directories(io::Disk& disk, ShardImage& image) {
   for (auto& [group, replica] : image.replicas) {
     const std::string path = get_replica_path(image.path, group);
@@ -151,7 +137,6 @@ Result<> prepare_replica_directories(io::Disk& disk, ShardImage& image) {
       image.free_slots.insert(replica.slot);
     } else if (replica.record) {
       for (const std::string& file : replica.obsolete_files) TRY(remove_tree(disk, file));
-      TRY(restore_batch_file_names(disk, path, replica));
       if (replica.has_directories) continue;
       // Without space, the ShardStore creates them later.
       Result<> created = ensure_replica_directories(disk, path);

@@ -1,6 +1,5 @@
 #include "storage/shard_store.h"
 
-#include "base/completion.h"
 #include "base/probe.h"
 #include "format/features.h"
 #include "storage/shard_recovery.h"
@@ -87,11 +86,6 @@ void ShardStore::submit_replica_work(GroupId group,
 }
 
 WalSequence ShardStore::append_entry(const format::Entry& entry) {
-  return append_entry(entry, [] { return EntryBatches{}; });
-}
-
-WalSequence ShardStore::append_entry(const format::Entry& entry,
-                                     absl::FunctionRef<EntryBatches()> find_batches) {
   CHECK(entry.frame.size() <= max_entry_size_, "entry size={} max_entry_size={}",
         entry.frame.size(), max_entry_size_);
   ReplicaSlot& slot = catalog_.get_live_slot(entry.group);
@@ -99,13 +93,7 @@ WalSequence ShardStore::append_entry(const format::Entry& entry,
   reclaimer_.track_replica(slot, context_.wal.get_head());
   LiveReplica& replica = *slot.live;
   context_.record_version(entry.version);
-  BatchFileWriter* writer = entry.frame.size() > context_.options.min_batch_file_entry_size
-                                ? &catalog_.ensure_batch_writer(slot)
-                                : catalog_.find_batch_writer(entry.group);
-  replica.last_sequence = writer != nullptr
-                              ? writer->append_entry(entry, replica.index, find_batches)
-                              : context_.wal.append_entry(make_wal_entry(entry), replica.index);
-  return replica.last_sequence;
+  return replica.last_sequence = context_.wal.append_entry(make_wal_entry(entry), replica.index);
 }
 
 void ShardStore::write_state(const format::DurableState& state, Task on_durable) {
@@ -158,8 +146,6 @@ void ShardStore::handle_state_durable(ReplicaSlot& slot, const format::DurableSt
   replica.durable = state;
   if (!has_new_checkpoint) return;
   replica.index.advance_checkpoint(state.checkpoint.entry.op);
-  if (BatchFileWriter* writer = catalog_.find_batch_writer(slot.group))
-    writer->advance_checkpoint(state.checkpoint.entry.op);
   checkpoints_.delete_old_checkpoints(slot);
   reclaimer_.handle_checkpoint_durable(slot);
   notify_backlog_cleared();
@@ -222,13 +208,10 @@ void ShardStore::mark_applied(const format::Entry& entry) {
 
 bool ShardStore::is_backlogged(GroupId group) {
   constexpr std::uint64_t kMaxQueuedSize = 4 << 20;
-  // Unlike the queued bytes, the held ones include writes in flight.
-  constexpr std::uint64_t kMaxHeldSize = 12 << 20;
   const std::uint64_t soft_limit = context_.record.wal.size / 8;
   const bool is_backlogged =
       context_.wal.is_full() ||
       context_.wal.get_queued_size() > std::min(soft_limit, kMaxQueuedSize) ||
-      context_.wal.get_held_size() > std::min(soft_limit, kMaxHeldSize) ||
       exceeds_unapplied_limit(group) || is_denied_ring_space(group);
   if (is_backlogged) backlogged_groups_.insert(group);
   return is_backlogged;
@@ -241,9 +224,8 @@ bool ShardStore::admit_peer_entries(std::size_t size) {
   // The log of a view change is stored at once, and may exceed the limit by itself.
   size = std::min(size, max_entry_size_);
   const auto is_within_limit = [&](WalPosition tail) {
-    const std::uint64_t used_size = context_.wal.get_head() - tail +
-                                    context_.wal.get_queued_size() + context_.wal.get_held_size() +
-                                    size;
+    const std::uint64_t used_size =
+        context_.wal.get_head() - tail + context_.wal.get_queued_size() + size;
     return used_size <= context_.record.wal.size / 8 * 5 ||
            (!is_disk_full() && used_size * shard_count_ <= get_disk_space().available_bytes);
   };
@@ -292,31 +274,6 @@ void ShardStore::handle_overflow_checked() {
   reclaimer_.schedule_reclaim();
   if (context_.wal.is_full()) overflow_.request_space();
   notify_backlog_cleared();
-}
-
-void ShardStore::limit_referenced_size() {
-  if (context_.referenced_size <= context_.get_referenced_size_target()) return;
-  std::uint64_t remaining_size = context_.referenced_size;
-  BatchFileWriter* largest = nullptr;
-  for (auto& [group, writer] : catalog_.get_batch_writers()) {
-    remaining_size -= writer.get_requested_size();
-    if (writer.get_releasable_size() > (largest != nullptr ? largest->get_releasable_size() : 0))
-      largest = &writer;
-  }
-  if (largest != nullptr && remaining_size > context_.get_referenced_size_target())
-    largest->request_checkpoint();
-}
-
-void ShardStore::wait_for_batch_writers(void (BatchFileWriter::*prepare)(), Task on_done) {
-  if (catalog_.get_batch_writers().empty()) return on_done();
-  const Completion completion(std::move(on_done));
-  for (auto& [group, writer] : catalog_.get_batch_writers()) {
-    // A writer that waits for its removal would drop the completion.
-    if (!context_.is_closing && catalog_.find_live_slot(group) == nullptr) continue;
-    (writer.*prepare)();
-    writer.wait_for_jobs(completion.add_part());
-  }
-  completion.seal_parts();
 }
 
 void ShardStore::notify_backlog_cleared() {
@@ -371,10 +328,7 @@ void ShardStore::purge_checkpoint_log(FormatVersion level, Function<void(Result<
                               level);
         }
         if (result) context_.newest_version = level;
-        if (!result || has_feature(level, Feature::kBatchFiles)) return on_done(result);
-        // An older release would leave these names, and their space, behind.
-        wait_for_batch_writers(&BatchFileWriter::remove_files,
-                               [on_done = std::move(on_done)]() mutable { on_done({}); });
+        on_done(result);
       });
 }
 
@@ -424,7 +378,6 @@ void ShardStore::handle_wal_progress() {
   if (waiting_states_.empty()) context_.records.end_delay();
   context_.run_waiting_tasks();
   reclaimer_.handle_wal_progress();
-  limit_referenced_size();
   if (context_.wal.is_full() || context_.options.should_always_overflow) overflow_.request_space();
   notify_backlog_cleared();
   continue_closing();
@@ -455,10 +408,7 @@ void ShardStore::continue_closing() {
   context_.write_shard_record([this, on_closed = std::exchange(on_closed_, nullptr)]() mutable {
     context_.records.stop_writing();
     commit_hints_.stop_writing([this, on_closed = std::move(on_closed)]() mutable {
-      wait_for_batch_writers(&BatchFileWriter::drop_entries,
-                             [this, on_closed = std::move(on_closed)]() mutable {
-                               wait_for_file_work(std::move(on_closed));
-                             });
+      wait_for_file_work(std::move(on_closed));
     });
   });
 }

@@ -36,14 +36,6 @@ class ShardStore {
 
   // Queues the entry for this iteration's write. Requires frame size <= get_max_entry_size().
   WalSequence append_entry(const format::Entry& entry);
-  // The same, but the batches of a large entry may go to a BatchFile.
-  WalSequence append_entry(const format::Entry& entry,
-                           absl::FunctionRef<EntryBatches()> find_batches);
-  // Precedes the application of each entry. Returns the BatchFile of its batches, or null.
-  std::shared_ptr<BatchFile> take_batch_file(const format::Entry& entry) {
-    BatchFileWriter* writer = catalog_.find_batch_writer(entry.group);
-    return writer == nullptr ? nullptr : writer->take_entry_file(entry.get_id());
-  }
   // Replaces the durable record once all entries appended for the group so far are durable. Any
   // field but group may change, so this can also assign a new incarnation that keeps the log.
   void write_state(const format::DurableState& state, Task on_durable);
@@ -167,9 +159,6 @@ class ShardStore {
   bool exceeds_unapplied_limit(GroupId group);
   void handle_overflow_checked();
   void handle_wal_progress();
-  void limit_referenced_size();
-  // Calls prepare for each BatchFileWriter, and reports once their jobs have ended.
-  void wait_for_batch_writers(void (BatchFileWriter::*prepare)(), Task on_done);
   void notify_backlog_cleared();
   void resume_backlogged_groups();
   void continue_closing();

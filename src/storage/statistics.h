@@ -17,7 +17,6 @@ struct StorageStatistics {
   std::uint64_t wal_full_count = 0;
   // A gauge: the bytes between the tail and the head.
   std::uint64_t wal_used_bytes = 0;
-  std::uint64_t batch_file_written_bytes = 0;
   std::uint64_t state_write_count = 0;
   // Each batch has any number of records. Its latency is that of its first pair of copies.
   std::uint64_t record_batch_count = 0;

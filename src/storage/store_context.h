@@ -1,6 +1,5 @@
 #pragma once
 
-#include "base/permit_pool.h"
 #include "storage/file_queue.h"
 #include "storage/shard_listener.h"
 #include "storage/space_monitor.h"
@@ -25,12 +24,6 @@ class StoreContext {
   FileQueue create_file_queue() {
     return {loop, [this](const Error& error) { handle_file_error(error); }};
   }
-  // Any error but kNoSpace fails the store.
-  void handle_file_error(const Error& error);
-  // Checkpoints keep referenced_size near this, which bounds what boot reads from batch files.
-  std::uint64_t get_referenced_size_target() const {
-    return std::min<std::uint64_t>(record.wal.size / 8 * 5, 160 << 20);
-  }
 
   io::EventLoop& loop;
   ShardListener& listener;
@@ -45,14 +38,12 @@ class StoreContext {
   SpaceMonitor space;
   // The sum over all replicas.
   std::uint64_t unapplied_size = 0;
-  // Of the entries above their checkpoints that are in batch files.
-  std::uint64_t referenced_size = 0;
-  PermitPool batch_file_permits;
   bool is_closing = false;
   bool has_failed = false;
 
  private:
   void handle_overwrite_error(const Error& error);
+  void handle_file_error(const Error& error);
   void handle_fatal_error(const Error& error);
 
   // Each task runs once the WAL is durable up to the position.

@@ -30,19 +30,6 @@ WalHead make_head(const format::Entry& entry) {
   return {entry.group, {entry.prepared_in, entry.get_id()}, 1};
 }
 
-Result<ScannedEntry> parse_stored_entry(const Buffer& bytes, const format::Envelope& envelope,
-                                        format::VersionRange readable_versions) {
-  if (envelope.type != WalReference::kFrameType)
-    return ScannedEntry{.entry = TRY(format::parse_entry(bytes, readable_versions))};
-  const Buffer frame = Buffer::copy_from(Bytes(bytes).first(envelope.get_frame_size()));
-  const WalReference reference = TRY(
-      format::parse_frame(frame, readable_versions).and_then(format::decode_frame<WalReference>));
-  const format::EntryContent content{
-      .group = reference.group, .prepared_in = reference.prepared_in, .op = reference.id.op};
-  return ScannedEntry{.entry = {content, reference.id.checksum, envelope.version},
-                      .reference = reference};
-}
-
 std::vector<WalHead> find_lost_heads(const ScannedWrite& write) {
   std::vector<WalHead> lost_heads = *write.heads;
   std::erase_if(lost_heads, [&](const WalHead& head) {
@@ -268,14 +255,12 @@ class WalScanner {
         break;
       }
       start += envelope->get_frame_size();
-      Result<ScannedEntry> scanned =
-          parse_stored_entry(rest, *envelope, options_.readable_versions);
-      if (!scanned && scanned.error().code == ErrorCode::kCorruption) continue;
-      if (!scanned) return make_version_error(options_.path, scanned.error());
-      scanned->position = write.range.start;
-      scan_.versions.insert(scanned->entry.version);
-      write.readable_entries.push_back(make_head(scanned->entry));
-      keep_entry(*std::move(scanned));
+      Result<format::Entry> entry = format::parse_entry(rest, options_.readable_versions);
+      if (!entry && entry.error().code == ErrorCode::kCorruption) continue;
+      if (!entry) return make_version_error(options_.path, entry.error());
+      scan_.versions.insert(entry->version);
+      write.readable_entries.push_back(make_head(*entry));
+      keep_entry({*std::move(entry), write.range.start});
     }
     if (write.readable_entries.size() != expected_count) is_intact = false;
     return {};
@@ -284,11 +269,10 @@ class WalScanner {
   // Copies a needed entry, so that it does not keep the whole payload in memory.
   void keep_entry(ScannedEntry scanned) {
     if (!options_.is_needed(scanned)) return;
-    if (format::Entry& entry = scanned.entry; !scanned.reference) {
-      const std::size_t body_start = entry.body.data() - entry.frame.data();
-      entry.frame = Buffer::copy_from(entry.frame);
-      entry.body = entry.frame.slice(body_start, entry.body.size());
-    }
+    format::Entry& entry = scanned.entry;
+    const std::size_t body_start = entry.body.data() - entry.frame.data();
+    entry.frame = Buffer::copy_from(entry.frame);
+    entry.body = entry.frame.slice(body_start, entry.body.size());
     scan_.entries.push_back(std::move(scanned));
   }
 
@@ -370,9 +354,8 @@ class WalScanner {
       if (!write->heads) return;
       heads.insert(heads.end(), write->heads->begin(), write->heads->end());
     }
-    for (const ScannedEntry& scanned : scan_.entries) {
-      if (scanned.position >= scan_.head && scanned.position < end)
-        heads.push_back(make_head(scanned.entry));
+    for (const auto& [entry, position] : scan_.entries) {
+      if (position >= scan_.head && position < end) heads.push_back(make_head(entry));
     }
     damaged.lost_heads = std::move(heads);
   }
@@ -440,43 +423,6 @@ class WalScanner {
 Result<WalScan> scan_wal(io::Disk& disk, const WalScanOptions& options, ReadErrors& errors) {
   const std::unique_ptr<io::File> file = TRY(open_direct_reader(disk, options.path));
   return WalScanner(file.get(), options, errors).scan_ring();
-}
-
-Result<> resolve_references(io::Disk& disk, const std::string& shard_path, WalScan& scan,
-                            ReadErrors& errors) {
-  std::map<std::pair<GroupId, format::EntryId>, ScannedEntry> lost_entries;
-  for (ScannedEntry& scanned : scan.entries) {
-    if (!scanned.reference) continue;
-    const GroupId group = scanned.entry.group;
-    const std::optional<format::Entry> entry = TRY(read_referenced_entry(
-        disk, get_replica_path(shard_path, group), *scanned.reference, errors));
-    if (entry) {
-      hit_probe<"storage.wal_reference_resolved">();
-      scanned.entry = *entry;
-    } else {
-      lost_entries.insert_or_assign({group, scanned.entry.get_id()}, scanned);
-    }
-  }
-  if (lost_entries.empty()) return {};
-  std::erase_if(scan.entries,
-                [](const ScannedEntry& scanned) { return scanned.entry.frame.empty(); });
-  for (const ScannedEntry& scanned : scan.entries)
-    lost_entries.erase({scanned.entry.group, scanned.entry.get_id()});
-  // The entries of one view form one chain, so its highest lost entry implies the others.
-  std::map<std::pair<GroupId, format::EpochView>, DamagedWrite> losses;
-  for (const auto& [key, scanned] : lost_entries) {
-    hit_probe<"storage.referenced_entry_lost">();
-    DamagedWrite& loss = losses[{scanned.entry.group, scanned.entry.prepared_in}];
-    loss = {.range = {scanned.position, scanned.position + io::kBlockSize},
-            .lost_heads = std::vector{make_head(scanned.entry)},
-            .fingerprint = compute_checksum(
-                to_bytes(fmt::format("{} {}", scanned.position, scanned.entry.checksum.value)),
-                loss.fingerprint)};
-  }
-  for (auto& [key, loss] : losses) scan.damaged_writes.push_back(std::move(loss));
-  std::ranges::sort(scan.damaged_writes, {},
-                    [](const DamagedWrite& write) { return write.range.start; });
-  return {};
 }
 
 }  // namespace vrlog::storage

@@ -4,7 +4,6 @@
 #include <set>
 
 #include "base/function.h"
-#include "storage/batch_file_format.h"
 #include "storage/read_errors.h"
 #include "storage/wal_copies.h"
 #include "storage/wal_format.h"
@@ -15,8 +14,6 @@ struct ScannedEntry {
   format::Entry entry;
   // The start of the write that holds it.
   WalPosition position = 0;
-  // If it is present, entry has only the fields that identify it, until resolve_references.
-  std::optional<WalReference> reference;
 };
 
 // A write, or a run of unreadable writes, that may have held acknowledged entries.
@@ -72,10 +69,5 @@ struct WalScanOptions {
 // Reads the ring from its tail and classifies what it finds. It changes no byte. A missing or short
 // file counts as damage. So does a block that it adds to errors, which the caller must confirm.
 Result<WalScan> scan_wal(io::Disk& disk, const WalScanOptions& options, ReadErrors& errors);
-
-// Reads the entries of the references of scan from the batch files below shard_path. One that
-// cannot be restored moves to scan.damaged_writes, unless the WAL has another copy of it.
-Result<> resolve_references(io::Disk& disk, const std::string& shard_path, WalScan& scan,
-                            ReadErrors& errors);
 
 }  // namespace vrlog::storage

@@ -46,43 +46,22 @@ WalSequence WalWriter::append_entry(WalEntry entry, WalIndex& index) {
   return last_sequence_;
 }
 
-WalSequence WalWriter::append_held_entry(WalEntry entry, WalIndex& index) {
-  held_size_ += entry.frame.size();
-  entries_.push_back({std::move(entry), &index, ++last_sequence_, loop_.get_monotonic_time()});
-  ++statistics_.wal_entry_count;
-  return last_sequence_;
-}
-
-void WalWriter::release_entry(WalSequence sequence, Buffer reference) {
-  const auto queued = std::ranges::lower_bound(entries_, sequence, {}, &QueuedEntry::sequence);
-  if (queued == entries_.end() || queued->sequence != sequence) return;
-  held_size_ -= queued->entry.frame.size();
-  queued->held_since.reset();
-  // The reference of a tiny entry can be larger than that entry.
-  if (reference.size() < get_max_entry_size()) queued->reference = std::move(reference);
-  add_queued_size(*queued);
-}
-
 void WalWriter::relocate_entry(WalEntry entry, WalIndex& index) {
   add_to_queue(relocations_, {std::move(entry), &index});
   ++statistics_.wal_relocated_entry_count;
 }
 
 void WalWriter::add_to_queue(Queue& queue, QueuedEntry queued) {
-  add_queued_size(queue.emplace_back(std::move(queued)));
-}
-
-void WalWriter::add_queued_size(const QueuedEntry& queued) {
   if (queued_size_ == 0) queue_start_time_ = loop_.get_monotonic_time();
-  queued_size_ += queued.get_stored_frame().size();
+  queued_size_ += queued.entry.frame.size();
+  queue.push_back(std::move(queued));
   schedule_flush();
 }
 
 void WalWriter::discard_entries(const WalIndex& index) {
   for (Queue* queue : {&entries_, &relocations_}) {
     std::erase_if(*queue, [&](const QueuedEntry& queued) {
-      if (queued.index == &index)
-        (queued.held_since ? held_size_ : queued_size_) -= queued.get_stored_frame().size();
+      if (queued.index == &index) queued_size_ -= queued.entry.frame.size();
       return queued.index == &index;
     });
   }
@@ -190,8 +169,8 @@ bool WalWriter::write_entries(Queue& queue, std::uint64_t usable_size) {
   const std::size_t size_limit =
       std::clamp(queued_size_ / 2, kMinWriteSizeLimit, kMaxWriteSizeLimit);
   std::size_t count = 0;
-  for (; count < max_count && !queue[count].held_since; ++count) {
-    payload_size += queue[count].get_stored_frame().size() + head_size;
+  for (; count < max_count; ++count) {
+    payload_size += queue[count].entry.frame.size() + head_size;
     const std::size_t write_size = get_write_size(payload_size);
     if (count == 0) is_full_ = wal_.head + write_size > space_end;
     const bool is_only_entry_in_flight = count == 0 && completed_position_ == wal_.head;
@@ -246,7 +225,7 @@ void WalWriter::start_write(Queue& queue, std::size_t count) {
   last_position_by_version_[version] = position;
   for (std::size_t index = 0; index < count; ++index) {
     const WalEntry& entry = queue[index].entry;
-    entry_size += queue[index].get_stored_frame().size();
+    entry_size += entry.frame.size();
     if (std::exchange(version, entry.version) != entry.version) {
       last_position_by_version_[version] = position;
     }
@@ -258,7 +237,7 @@ void WalWriter::start_write(Queue& queue, std::size_t count) {
   encoder.append_payload(summary_frame_);
   for (std::size_t index = 0; index < count; ++index, queue.pop_front()) {
     QueuedEntry& queued = queue.front();
-    encoder.append_payload(queued.get_stored_frame());
+    encoder.append_payload(queued.entry.frame);
     queued.entry.position = position;
     queued.index->add_entry(std::move(queued.entry));
   }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <optional>
 #include <set>
 
 #include "storage/aligned_buffer.h"
@@ -49,11 +48,6 @@ class WalWriter {
 
   // Adds the entry to index when its write starts.
   WalSequence append_entry(WalEntry entry, WalIndex& index);
-  // The same, but the entry and its successors wait for release_entry.
-  WalSequence append_held_entry(WalEntry entry, WalIndex& index);
-  // The ring gets the frame of a WalReference, or the entry if reference is empty. It ignores an
-  // entry that was discarded.
-  void release_entry(WalSequence sequence, Buffer reference);
   // Writes an entry again. These go first, and may use the space beyond the ring's capacity.
   void relocate_entry(WalEntry entry, WalIndex& index);
   // Drops the queued entries of index.
@@ -74,16 +68,13 @@ class WalWriter {
   WalPosition get_durable_position() const { return durable_position_; }
   WalSequence get_durable_sequence() const { return durable_sequence_; }
   std::uint64_t get_queued_size() const { return queued_size_; }
-  // get_queued_size omits the held entries.
-  std::uint64_t get_held_size() const { return held_size_; }
   std::size_t get_max_entry_size() const;
   bool has_queued_relocations() const { return !relocations_.empty(); }
   // Whether a summary or entry with a version outside range is queued, or stored from the tail on.
   bool has_version_outside(format::VersionRange range) const;
   // A write waits for the tail to advance.
   bool has_write_older_than(MonotonicTime time) const {
-    return (!writes_.empty() && writes_.front().start_time < time) ||
-           (!entries_.empty() && entries_.front().held_since.value_or(time) < time);
+    return !writes_.empty() && writes_.front().start_time < time;
   }
   // The ring was deleted or replaced, so no boot reads what has been written to it.
   bool is_unlinked() const { return wal_.file->is_unlinked(); }
@@ -96,10 +87,6 @@ class WalWriter {
     WalEntry entry;
     WalIndex* index = nullptr;
     WalSequence sequence = 0;
-    std::optional<MonotonicTime> held_since;
-    Buffer reference;
-
-    const Buffer& get_stored_frame() const { return reference.empty() ? entry.frame : reference; }
   };
   using Queue = std::deque<QueuedEntry>;
 
@@ -122,7 +109,6 @@ class WalWriter {
   // Starts delay_timer_ if only the interval between overlapping writes prevents it.
   bool admit_write();
   void add_to_queue(Queue& queue, QueuedEntry queued);
-  void add_queued_size(const QueuedEntry& queued);
   // Starts delay_timer_ and returns true if the queued entries must wait for min_write_interval_.
   bool delay_flush();
   void flush_queues();
@@ -159,7 +145,6 @@ class WalWriter {
   Queue entries_;
   Queue relocations_;
   std::uint64_t queued_size_ = 0;
-  std::uint64_t held_size_ = 0;
   // When queued_size_ last rose from 0.
   MonotonicTime queue_start_time_;
   WalOverlapPolicy overlap_;

@@ -15,17 +15,6 @@ void visit_tree(const Inode& directory, const std::string& path, InodeVisitor vi
   }
 }
 
-// A file with several names counts once.
-std::uint64_t sum_file_sizes(const Inode& directory) {
-  std::set<const Inode*> linked_files;
-  std::uint64_t size = 0;
-  visit_tree(directory, "", [&](const std::string&, const Inode& inode) {
-    if (inode.link_count == 1 || linked_files.insert(&inode).second)
-      size += inode.get_content().get_size();
-  });
-  return size;
-}
-
 Buffer read_content(const Inode& file) {
   const std::size_t size = file.get_content().get_size();
   BufferBuilder builder(size);
@@ -77,10 +66,6 @@ std::shared_ptr<Inode> FileSystem::create_inode(const Location& location, bool i
 }
 
 void FileSystem::release_inode(Inode& inode) {
-  if (inode.link_count > 1) {
-    --inode.link_count;
-    return;
-  }
   reserve_size(inode, 0);
   inode.is_linked = false;
 }
@@ -111,7 +96,10 @@ std::uint64_t FileSystem::sum_hole_sizes() const {
 io::DiskSpace FileSystem::get_space(std::string_view path) const {
   if (subtree_limit_ && path.starts_with(subtree_limit_->first)) {
     const auto& [directory, capacity_bytes] = *subtree_limit_;
-    const std::uint64_t used_bytes = sum_file_sizes(get_inode(directory));
+    std::uint64_t used_bytes = 0;
+    visit_tree(get_inode(directory), "", [&](const std::string&, const Inode& inode) {
+      used_bytes += inode.get_content().get_size();
+    });
     return {capacity_bytes, capacity_bytes - std::min(capacity_bytes, used_bytes)};
   }
   const auto& [prefix, limit] = reported_space_limit_;
@@ -120,9 +108,10 @@ io::DiskSpace FileSystem::get_space(std::string_view path) const {
 }
 
 void FileSystem::recount_used_bytes() {
-  visit_tree(*root_, "", [](const std::string&, Inode& inode) { inode.link_count = 0; });
-  visit_tree(*root_, "", [](const std::string&, Inode& inode) { ++inode.link_count; });
-  used_bytes_ = sum_file_sizes(*root_);
+  used_bytes_ = 0;
+  visit_tree(*root_, "", [&](const std::string&, const Inode& inode) {
+    used_bytes_ += inode.get_content().get_size();
+  });
 }
 
 void FileSystem::lose_power(PowerLossMode mode) {

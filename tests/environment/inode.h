@@ -73,8 +73,6 @@ class Inode {
   const bool is_directory;
   io::FileIdentity identity;
   bool is_linked = true;
-  // The number of its names, while is_linked.
-  std::uint32_t link_count = 1;
   // Reads of these sectors fail until they are written.
   std::set<std::uint64_t> unreadable_sectors;
   // The leading bytes that take no space. A write into them does not allocate them again.

@@ -93,8 +93,6 @@ class ProcessDisk::OpenFile final : public io::File {
   Result<> deallocate_prefix(std::uint64_t size) override {
     check_writable();
     TRY(disk_.begin_operation({Kind::kSetSize, path_, inode_->get_content().get_size()}));
-    if (inode_->link_count > 1)
-      return make_error(ErrorCode::kUnavailable, "path={} has another hard link", path_);
     disk_.file_system_.deallocate_prefix(*inode_, size);
     return {};
   }
@@ -215,18 +213,6 @@ Result<> ProcessDisk::exchange_paths(const std::string& first, const std::string
   const auto outcome = std::make_shared<Inode::Outcome>(source.directory.get());
   source.directory->change_entries({{source.name, target.inode}}, outcome);
   target.directory->change_entries({{target.name, source.inode}}, outcome);
-  return {};
-}
-
-Result<> ProcessDisk::link_path(const std::string& from, const std::string& to) {
-  const FileSystem::Location source = file_system_.find_location(from);
-  const FileSystem::Location target = file_system_.find_location(to);
-  if (!source.inode) return make_not_found_error(from);
-  if (!target.directory) return make_not_found_error(to);
-  if (target.inode) return make_error(ErrorCode::kAlreadyExists, "path={}: File exists", to);
-  TRY(begin_operation({Kind::kCreate, to}));
-  ++source.inode->link_count;
-  target.directory->change_entries({{target.name, source.inode}});
   return {};
 }
 

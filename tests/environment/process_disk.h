@@ -16,7 +16,6 @@ class ProcessDisk final : public io::Disk {
                                               io::OpenOptions options) override;
   Result<> rename_path(const std::string& from, const std::string& to) override;
   Result<> exchange_paths(const std::string& first, const std::string& second) override;
-  Result<> link_path(const std::string& from, const std::string& to) override;
   Result<> remove_path(const std::string& path) override;
   Result<> create_directory(const std::string& path) override;
   Result<> sync_directory(const std::string& path) override;

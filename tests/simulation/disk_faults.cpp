@@ -34,12 +34,9 @@ std::string UnreliableDisk::choose_file() {
   const auto pattern = choose_value<std::string_view>(
       random_, {"/wal", "/wal", "/wal", "/end-position", "/segments/", "/segments/", "/checkpoint",
                 "/records", "/"});
-  // A batch file also holds entries of the WAL.
-  const std::string_view alias = pattern == "/wal" ? "/batches-" : pattern;
   std::vector<std::string> paths = files.list_files();
   std::erase_if(paths, [&](const std::string& path) {
-    return (path.find(pattern) == std::string::npos && path.find(alias) == std::string::npos) ||
-           files.get_file_size(path) == 0;
+    return path.find(pattern) == std::string::npos || files.get_file_size(path) == 0;
   });
   return paths.empty() ? "" : random_.choose_element(paths);
 }

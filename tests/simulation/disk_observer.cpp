@@ -23,19 +23,6 @@ void DiskObserver::observe_operation(const environment::DiskOperation& operation
   if (operation.kind != environment::DiskOperationKind::kWrite) return;
   if (operation.path.ends_with("/wal")) observe_wal_sectors(operation);
   if (operation.path.find("/records-") != std::string::npos) observe_record_slots(operation, files);
-  const std::string name(operation.path.substr(operation.path.rfind('/') + 1));
-  if (const auto batch_file = storage::parse_batch_file_name(name))
-    batch_writes_[*batch_file][operation.position] = Buffer::copy_from(operation.bytes);
-}
-
-format::Entry DiskObserver::find_referenced_entry(const storage::WalReference& reference) const {
-  CHECK(batch_writes_.contains(reference.file), "node={} refers to op={} before its write", node_,
-        reference.id.op);
-  const auto& [position, bytes] =
-      *std::prev(batch_writes_.at(reference.file).upper_bound(reference.position));
-  return storage::restore_entry(reference,
-                                bytes.slice(reference.position - position, reference.size))
-      .value();
 }
 
 void DiskObserver::observe_wal_sectors(const environment::DiskOperation& operation) {
@@ -53,13 +40,9 @@ void DiskObserver::observe_wal_sectors(const environment::DiskOperation& operati
   if (sector_count < header.count) return;
   for (Bytes rest = payload; !rest.empty() && rest[0] != 0;) {
     const format::Envelope envelope = format::parse_envelope(rest).value();
-    const Buffer frame = Buffer::copy_from(rest.first(envelope.get_frame_size()));
     if (envelope.type == format::Entry::kFrameType) {
+      const Buffer frame = Buffer::copy_from(rest.first(envelope.get_frame_size()));
       logs_.record_durable_entry(node_, format::parse_entry(frame, {}).value());
-    } else if (envelope.type == storage::WalReference::kFrameType) {
-      const auto reference =
-          format::parse_frame(frame, {}).and_then(format::decode_frame<storage::WalReference>);
-      logs_.record_durable_entry(node_, find_referenced_entry(reference.value()));
     }
     rest = rest.subspan(envelope.get_frame_size());
   }

@@ -2,7 +2,6 @@
 
 #include "environment/machine.h"
 #include "log_checker.h"
-#include "storage/batch_file_format.h"
 #include "storage/data_directory.h"
 
 namespace vrlog::simulation {
@@ -38,8 +37,6 @@ class DiskObserver {
   };
 
   void observe_wal_sectors(const environment::DiskOperation& operation);
-  // Returns the entry as it was written, whatever the disk has done with it.
-  format::Entry find_referenced_entry(const storage::WalReference& reference) const;
   void observe_record_slots(const environment::DiskOperation& operation,
                             const environment::FileSystem& files);
   void observe_replica(const std::string& volume, const storage::RecoveredReplica& replica);
@@ -60,8 +57,6 @@ class DiskObserver {
   InactiveReplicas inactive_replicas_;
   std::map<std::pair<GroupId, format::Member>, format::EpochView> durable_views_;
   std::map<std::string, std::uint64_t> last_wal_positions_;
-  // The writes to each batch file, by position.
-  std::map<storage::BatchFileName, std::map<std::uint64_t, Buffer>> batch_writes_;
   // A write that wraps around the ring arrives in two parts.
   std::map<std::pair<std::string, storage::WalPosition>, PartialWrite> partial_writes_;
 };

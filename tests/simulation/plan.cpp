@@ -36,7 +36,7 @@ node::NodeOptions generate_node_options(Profile profile, Random& random) {
   options.storage.wal_size = choose_value(random, {256 << 10, 512 << 10});
   options.storage.max_wal_writes_in_flight = choose_value(random, {1, 2, 4});
   options.storage.min_overlapping_write_size = 0;
-  options.storage.max_copied_write_size = choose_value(random, {0, 4 << 10, 32 << 10, 128 << 10});
+  options.storage.max_copied_write_size = choose_value(random, {0, 4 << 10, 32 << 10, 32 << 10});
   if (options.storage.max_wal_writes_in_flight == 2) options.storage.min_batching_group_count = 2;
   if (options.storage.max_wal_writes_in_flight > 1) options.storage.min_carrying_replica_count = 1;
   options.storage.min_available_bytes = 1 << 20;
@@ -84,17 +84,6 @@ Plan generate_plan(std::uint64_t seed, Random& random) {
   if (seed % 8 == 2) {
     plan.node.storage.should_always_overflow = true;
     plan.node.storage.stall_timeout = seed % 16 == 2 ? 1ms : 30ms;
-  }
-  if (seed % 11 < 5) {
-    storage::StorageOptions& storage = plan.node.storage;
-    // The larger size is near that of an entry, so replicas start and stop using batch files.
-    storage.min_batch_file_entry_size = seed % 11 < 3 ? 0 : 110;
-    storage.batch_file_credit = 100;
-    storage.batch_files_take_compressible_entries = true;
-    storage.batch_file_idle_timeout = seed % 2 == 0 ? 200ms : 5s;
-    // Each entry of about 300 bytes takes a page of its segment.
-    plan.node.transfer_rate *= 16;
-    plan.node.format_versions.max = format::kSupportedVersions.max;
   }
   if (seed % 3 == 0) {
     plan.node.data_directories = {"/disk-1", "/disk-2"};

@@ -19,15 +19,14 @@ class DiskPools {
   }
 
  private:
-  std::array<WorkerPool, 9> pools_{{{"vrlog-durable", 16, ThreadClass::kDurableWriter},
+  std::array<WorkerPool, 8> pools_{{{"vrlog-durable", 16, ThreadClass::kDurableWriter},
                                     {"vrlog-read", 4},
                                     {"vrlog-bulk", 4, ThreadClass::kBulkWriter},
                                     {"vrlog-codec", 2},
                                     {"vrlog-segment", 4, ThreadClass::kBulkWriter},
                                     {"vrlog-snapshot", 1, ThreadClass::kComputation},
                                     {"vrlog-inflate", 2, ThreadClass::kBulkComputation},
-                                    {"vrlog-compact", 1, ThreadClass::kBulkComputation},
-                                    {"vrlog-batch", 12}}};
+                                    {"vrlog-compact", 1, ThreadClass::kBulkComputation}}};
 };
 
 }  // namespace vrlog::io

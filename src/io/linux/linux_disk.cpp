@@ -116,13 +116,6 @@ class LinuxDisk final : public Disk {
     return check_status(status, "exchange", second);
   }
 
-  Result<> link_path(const std::string& from, const std::string& to) override {
-    const int status = ::link(from.c_str(), to.c_str());
-    if (status != 0 && (errno == EPERM || errno == EOPNOTSUPP || errno == ENOSYS || errno == EXDEV))
-      return make_error(ErrorCode::kUnavailable, "path={} cannot be a hard link", to);
-    return check_status(status, "link", to);
-  }
-
   Result<> remove_path(const std::string& path) override { return remove_path_gradually(path); }
 
   Result<> create_directory(const std::string& path) override {

@@ -98,9 +98,6 @@ void add_storage_metrics(MetricSet& set, const storage::StorageStatistics& stora
   set.add_histogram("durable_record_latency_seconds", "Writes of all copies of durable records.",
                     storage.record_batch_latency);
   set.add_counter("wal_written_bytes", "Bytes written to the WAL.", storage.wal_written_bytes);
-  set.add_counter("batch_file_written_bytes",
-                  "Bytes of large entries that were written once, and not to the WAL.",
-                  storage.batch_file_written_bytes);
   set.add_counter("wal_entries", "Entries written to the WAL.", storage.wal_entry_count);
   set.add_counter("wal_stalls", "Writes that waited for space in the WAL.", storage.wal_full_count);
   set.add_gauge("wal_used_bytes", "WAL bytes that are in use.", storage.wal_used_bytes);

@@ -39,16 +39,6 @@ Buffer PartitionGroupType::get_entry_batches(const format::Entry& entry) const {
   return partition::get_entry_batches(entry);
 }
 
-bool PartitionGroupType::starts_segment(const format::Entry& entry) const {
-  return partition::starts_segment(entry);
-}
-
-Result<> PartitionGroupType::apply_entry(vsr::StateMachine& machine, const format::Entry& entry,
-                                         const std::shared_ptr<storage::BatchFile>& file) const {
-  if (!file) return machine.apply_entry(entry);
-  return dynamic_cast<partition::Partition&>(machine).apply_stored_entry(entry, file);
-}
-
 Offset PartitionGroupType::get_low_watermark(const vsr::StateMachine& machine) const {
   return dynamic_cast<const partition::Partition&>(machine).get_offset_range().start;
 }

@@ -52,9 +52,6 @@ class PartitionGroupType final : public replica::GroupType {
   bool has_records() const override { return true; }
   bool is_read(const vsr::Request& request) const override;
   Buffer get_entry_batches(const format::Entry& entry) const override;
-  bool starts_segment(const format::Entry& entry) const override;
-  Result<> apply_entry(vsr::StateMachine& machine, const format::Entry& entry,
-                       const std::shared_ptr<storage::BatchFile>& file) const override;
   Offset get_low_watermark(const vsr::StateMachine& machine) const override;
 };
 

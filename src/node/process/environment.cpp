@@ -44,10 +44,6 @@ Result<> fit_descriptor_limit(NodeConfig& config) {
   std::size_t& max_open_files = config.options.segments.max_open_files;
   max_open_files =
       std::min<std::size_t>(max_open_files, io::get_file_descriptor_reserve() / 2 / store_count);
-  // Batch files take at most a quarter of the reserve. A replica that gets none uses the WAL.
-  std::size_t& max_batch_files = config.options.storage.max_open_batch_files;
-  max_batch_files =
-      std::min<std::size_t>(max_batch_files, io::get_file_descriptor_reserve() / 4 / store_count);
   return {};
 }
 

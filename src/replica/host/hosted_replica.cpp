@@ -128,9 +128,7 @@ void HostedReplica::write_entry(const format::Entry& entry) {
             .value());
     return;
   }
-  wal_sequences_.push_element(context_.store.append_entry(entry, [&] {
-    return storage::EntryBatches{type_.get_entry_batches(entry), type_.starts_segment(entry)};
-  }));
+  wal_sequences_.push_element(context_.store.append_entry(entry));
   context_.owner.watch_wal_sequence(group_, wal_sequences_.back());
 }
 
@@ -531,9 +529,7 @@ void HostedReplica::apply_entries() {
     if (entry == nullptr) break;
     if (entry->kind == format::EntryKind::kViewStart) ++leader_epoch_;
     lineage_.add_entry(*entry);
-    const Result<> applied =
-        type_.apply_entry(*machine_, *entry, context_.store.take_batch_file(*entry));
-    if (!applied) {
+    if (const Result<> applied = machine_->apply_entry(*entry); !applied) {
       report_fatal_error(applied.error());
       return;
     }

@@ -5,29 +5,13 @@
 #include "storage/segment/segment_log.h"
 
 namespace vrlog::replica {
-namespace {
-
-// Returns the offset from which entries have all batches up to their end, or INT64_MAX.
-Offset find_start_of_last_batches(const GroupType& type, std::span<const format::Entry> entries) {
-  Offset start{INT64_MAX};
-  Offset end{INT64_MAX};
-  for (const format::Entry& entry : entries) {
-    const Buffer batches = type.get_entry_batches(entry);
-    const Offset first =
-        batches.empty() ? entry.end_offset : storage::BatchView(batches).get_base_offset();
-    if (first != std::exchange(end, entry.end_offset)) start = first;
-  }
-  return start;
-}
-
-}  // namespace
 
 UnusableReplicaReader::UnusableReplicaReader(const GroupType& type, std::string segment_directory,
                                              GroupId group, const SurvivingLog& log)
     : type_(type),
       segment_directory_(std::move(segment_directory)),
       group_(group),
-      reader_(segment_directory_, group, find_start_of_last_batches(type, log.get_entries())),
+      reader_(segment_directory_, group),
       state_(log.get_state()),
       entries_(log.get_entries()) {
   // Without its root, only its content shows that a part is a run.
@@ -64,7 +48,7 @@ Result<Offset> UnusableReplicaReader::find_readable_end(io::Disk& disk) {
   return end;
 }
 
-// Runs, and the segments as reader_ returns them, hold no record of an abandoned entry.
+// Segments and runs hold only committed records.
 Result<vsr::OffsetRange> UnusableReplicaReader::find_stored_range(io::Disk& disk) {
   const auto segments = TRY(storage::list_segments(disk, segment_directory_));
   vsr::OffsetRange range{.end = state_.checkpoint.end_offset};

@@ -78,7 +78,7 @@ SharedBytes allocate_workspace(std::size_t size) {
   return align_bytes(allocate_bytes(size + kAlignment), kAlignment);
 }
 
-std::size_t sum_sizes(const auto& parts) {
+std::size_t sum_sizes(std::span<const Bytes> parts) {
   std::size_t size = 0;
   for (const Bytes part : parts) size += part.size();
   return size;
@@ -107,10 +107,10 @@ class Compressor {
                      const BlockOptions& options) {
     const std::size_t size = sum_sizes(parts);
     const bool is_skipped = options.backoff != nullptr && options.backoff->skip_payloads(size);
-    const bool can_shrink = !is_skipped && is_worth_compressing(parts);
+    const bool is_compressible = !is_skipped && is_worth_compressing(parts);
     Bytes frame;
     BufferBuilder column;
-    if (can_shrink && !options.is_deferred) {
+    if (is_compressible && !options.is_deferred) {
       frame = compress_bytes(read_range(parts, 0, size, column));
       parts = {&frame, 1};
     }
@@ -120,12 +120,13 @@ class Compressor {
     writer.write_varint(stored_size);
     for (const Bytes part : parts) writer.write_bytes(part);
     output.truncate(writer.position - output.data());
-    const bool is_deferred = can_shrink && options.is_deferred;
+    const bool is_deferred = is_compressible && options.is_deferred;
     if (options.backoff != nullptr && !is_skipped)
       options.backoff->record_attempt(size, is_deferred || stored_size < size);
     return is_deferred;
   }
 
+ private:
   bool is_worth_compressing(std::span<const Bytes> parts) {
     const std::size_t size = sum_sizes(parts);
     if (size < kMinSampledColumnSize) return size >= kMinCompressedColumnSize;
@@ -136,7 +137,6 @@ class Compressor {
     });
   }
 
- private:
   // The result is valid until the next call.
   Bytes compress_bytes(Bytes input) {
     if (context_ == nullptr) {
@@ -190,9 +190,7 @@ void append_block(BufferBuilder& output, const ColumnEncoder& encoder, const Blo
     output.truncate(start + kBlockHeaderSize);
     output.append(*escaped);
   }
-  std::size_t end = start + get_block_size(output.size() - start);
-  if (options.alignment > 0)
-    end += (options.alignment - (end % options.alignment)) % options.alignment;
+  const std::size_t end = start + get_block_size(output.size() - start);
   const bool is_padded = end < options.padded_size && options.padded_size % kBlockWordSize == 0 &&
                          options.padded_size - start <= kMaxBlockSize;
   pad_with_zeros(output, is_padded ? options.padded_size : end);
@@ -240,21 +238,13 @@ void CompressionBackoff::record_attempt(std::size_t size, bool has_shrunk) {
 
 Buffer compress_batches(std::span<const Buffer> pieces, GroupId group,
                         const BlockOptions& options) {
-  const std::size_t size = sum_sizes(pieces);
-  BufferBuilder output(size + (size / 16) + kSampleSize);
-  append_blocks(output, pieces, group, options);
-  return output.finish();
-}
-
-bool is_compressible(Bytes bytes) { return Compressor().is_worth_compressing({&bytes, 1}); }
-
-void append_blocks(BufferBuilder& output, std::span<const Buffer> pieces, GroupId group,
-                   const BlockOptions& options) {
-  std::size_t remaining_size = sum_sizes(pieces);
+  std::size_t remaining_size = 0;
+  for (const Buffer& piece : pieces) remaining_size += piece.size();
+  BufferBuilder output(remaining_size + (remaining_size / 16) + kSampleSize);
   std::optional<ColumnEncoder> encoder;
   BlockHeader header;
   BlockOptions unpadded_options = options;
-  unpadded_options.padded_size = unpadded_options.alignment = 0;
+  unpadded_options.padded_size = 0;
   std::size_t target_size = 0;
   for (Bytes rest : pieces) {
     while (!rest.empty()) {
@@ -277,6 +267,7 @@ void append_blocks(BufferBuilder& output, std::span<const Buffer> pieces, GroupI
     }
   }
   if (encoder) append_block(output, *encoder, header, group, options);
+  return output.finish();
 }
 
 std::optional<BlockHeader> parse_block_header(Bytes bytes) {

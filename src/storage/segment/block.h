@@ -47,8 +47,6 @@ struct BlockOptions {
   bool is_deferred = false;
   // The last block is padded if that makes the total exactly this size.
   std::size_t padded_size = 0;
-  // The last block is padded so that the total is a multiple of this, unless it is 0.
-  std::size_t alignment = 0;
   // That of the log, or null.
   CompressionBackoff* backoff = nullptr;
 };
@@ -56,11 +54,6 @@ struct BlockOptions {
 // Returns the batches of pieces as blocks. They must be consecutive and have valid CRCs.
 Buffer compress_batches(std::span<const Buffer> pieces, GroupId group,
                         const BlockOptions& options = {});
-// The same, but appends them to output. The options that pad count all of output.
-void append_blocks(BufferBuilder& output, std::span<const Buffer> pieces, GroupId group,
-                   const BlockOptions& options);
-// Returns false if samples of bytes show that a block would store them plain.
-bool is_compressible(Bytes bytes);
 
 // Returns the unverified header at the start of bytes. No batch starts with one.
 std::optional<BlockHeader> parse_block_header(Bytes bytes);

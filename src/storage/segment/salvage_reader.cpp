@@ -1,31 +1,17 @@
 #include "storage/segment/salvage_reader.h"
 
-#include "storage/batch_file_format.h"
-#include "storage/files.h"
 #include "storage/segment/block_correction.h"
 #include "storage/segment/segment_index.h"
 
 namespace vrlog::storage {
 
-Result<> SalvageReader::list_files(io::Disk& disk) {
-  segments_ = TRY(list_segments(disk, name_.directory));
-  const std::string replica_path = name_.directory.substr(0, name_.directory.rfind('/'));
-  if (segments_.empty() || committed_end_ == last_segment_end_) return {};
-  for (const std::string& name : TRY(list_names(disk, replica_path))) {
-    const std::optional<BatchFileName> file = parse_batch_file_name(name);
-    if (file && file->base_offset == segments_.back().base_offset)
-      last_segment_end_ = committed_end_;
-  }
-  return {};
-}
-
 Result<Buffer> SalvageReader::read_range(io::Disk& disk, OffsetInterval range) {
-  if (segments_.empty()) TRY(list_files(disk));
+  if (segments_.empty()) segments_ = TRY(list_segments(disk, name_.directory));
   for (std::size_t index = 0; index < segments_.size(); ++index) {
     const ListedSegment& segment = segments_[index];
-    const Offset limit =
-        std::min(range.end, index + 1 < segments_.size() ? segments_[index + 1].base_offset
-                                                         : last_segment_end_);
+    const Offset limit = index + 1 < segments_.size()
+                             ? std::min(segments_[index + 1].base_offset, range.end)
+                             : range.end;
     if (limit <= std::max(range.start, segment.base_offset)) continue;
     if (name_.base_offset != segment.base_offset || cursor_.offset > range.start)
       cursor_ = {.offset = segment.base_offset};

@@ -9,25 +9,19 @@ namespace vrlog::storage {
 // blocks, and continues behind those that it cannot correct. It blocks, and changes no file.
 class SalvageReader {
  public:
-  // If the last segment is a BatchFile, its blocks from committed_end on are not read, because they
-  // may be those of abandoned entries.
-  SalvageReader(std::string directory, GroupId group, Offset committed_end = Offset{INT64_MAX})
-      : name_{std::move(directory), group}, committed_end_(committed_end) {}
+  SalvageReader(std::string directory, GroupId group) : name_{std::move(directory), group} {}
 
   // Returns the first readable batch that has an offset of range, and some direct successors, or no
   // bytes. A call that starts where the last result ended reads nothing twice.
   Result<Buffer> read_range(io::Disk& disk, OffsetInterval range);
 
  private:
-  Result<> list_files(io::Disk& disk);
   // Both advance cursor_, to limit if the segment has nothing more.
   Result<Buffer> read_next_batches(io::Disk& disk, Offset limit);
   Result<Buffer> recover_next_block(io::Disk& disk, Offset limit);
 
   SegmentName name_;
-  Offset committed_end_;
   std::vector<ListedSegment> segments_;
-  Offset last_segment_end_{INT64_MAX};
   // In the segment name_.
   Cursor cursor_;
 };

@@ -21,16 +21,13 @@ struct SavedPage {
 // of it can fail while the append that endangers it succeeds.
 class LastPage {
  public:
-  // position is a multiple of the page size.
-  explicit LastPage(std::uint64_t position = 0) : position_(position) {}
-
-  // Follows each successful append, from position.
+  // Follows each successful append, from the start of the file.
   void append_bytes(Bytes bytes);
   // Precedes an append to a file whose bytes are all synced.
   Result<> save_copy(io::Disk& disk, const SegmentName& name) const;
 
  private:
-  std::uint64_t position_;
+  std::uint64_t position_ = 0;
   std::vector<std::uint8_t> bytes_;
 };
 

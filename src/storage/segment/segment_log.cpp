@@ -121,33 +121,7 @@ bool SegmentLog::is_backlogged() const {
 Result<> SegmentLog::append_batches(Bytes batches, SegmentLayout layout,
                                     std::uint64_t max_segment_size) {
   batches = batches.subspan(measure_batches_before(batches, retention_.get_committed_start()));
-  seal_batch_file();
   if (!batches.empty()) TRY(prepare_append(BatchView(batches).get_base_offset()));
-  add_batches(batches, layout, max_segment_size);
-  cache_.get_read_scheduler().record_append();
-  writer_.schedule_write();
-  return {};
-}
-
-Result<> SegmentLog::append_entry_batches(const Buffer& batches, SegmentLayout layout,
-                                          const std::shared_ptr<BatchFile>& file) {
-  if (batches.empty() || BatchView(batches).get_base_offset() < retention_.get_committed_start())
-    return append_batches(batches, layout);
-  TRY(prepare_append(BatchView(batches).get_base_offset()));
-  const bool is_adopted = adopt_batch_file(file, layout);
-  if (TailBuffer::should_share(batches)) {
-    for (Bytes rest = batches; !rest.empty();) table_.add_batch(*take_batch(rest), layout);
-    tail_.share_batches(batches, table_.get_last_base_offset());
-  } else {
-    add_batches(batches, layout, UINT64_MAX);
-  }
-  if (is_adopted) file->adopted_end = table_.get_end();
-  cache_.get_read_scheduler().record_append();
-  writer_.schedule_write();
-  return {};
-}
-
-void SegmentLog::add_batches(Bytes batches, SegmentLayout layout, std::uint64_t max_segment_size) {
   while (!batches.empty()) {
     const BatchView batch(batches);
     if (table_.get_active_restored_size() + batch.get_size() > max_segment_size) seal_segment();
@@ -155,33 +129,27 @@ void SegmentLog::add_batches(Bytes batches, SegmentLayout layout, std::uint64_t 
     tail_.add_batch(batch, table_.get_last_base_offset());
     batches = batches.subspan(batch.get_size());
   }
+  cache_.get_read_scheduler().record_append();
+  writer_.schedule_write();
+  return {};
 }
 
-bool SegmentLog::adopt_batch_file(const std::shared_ptr<BatchFile>& file, SegmentLayout layout) {
-  const bool is_next =
-      file && !file->is_sealed && layout == kBlockLayout && file->adopted_end == table_.get_end();
-  if (is_next && file == batch_file_ && table_.get_active_restored_size() > 0) return true;
-  seal_batch_file();
-  if (!is_next || file->adopted_end != file->base_offset) {
-    if (file) file->is_sealed = true;
-    return false;
+Result<> SegmentLog::append_entry_batches(const Buffer& batches, SegmentLayout layout) {
+  if (!TailBuffer::should_share(batches) ||
+      BatchView(batches).get_base_offset() < retention_.get_committed_start()) {
+    return append_batches(batches, layout);
   }
-  seal_segment();
-  batch_file_ = file;
-  writer_.add_batch_file(file);
-  return true;
-}
-
-void SegmentLog::seal_batch_file() {
-  if (!batch_file_) return;
-  std::exchange(batch_file_, nullptr)->is_sealed = true;
-  seal_segment();
+  TRY(prepare_append(BatchView(batches).get_base_offset()));
+  for (Bytes rest = batches; !rest.empty();) table_.add_batch(*take_batch(rest), layout);
+  tail_.share_batches(batches, table_.get_last_base_offset());
+  cache_.get_read_scheduler().record_append();
+  writer_.schedule_write();
+  return {};
 }
 
 Result<> SegmentLog::append_blocks(Buffer blocks, std::uint64_t max_segment_size) {
   CHECK(can_append_blocks(), "group={}", table_.get_group());
   const std::vector<BlockHeader> headers = list_blocks(blocks);
-  seal_batch_file();
   TRY(prepare_append(headers.front().start));
   tail_.drop_blocks_below(table_.get_end());
   for (const BlockHeader& header : headers) {

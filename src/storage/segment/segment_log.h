@@ -47,10 +47,8 @@ class SegmentLog {
   // A batch that would take a segment above max_segment_size starts a new one.
   Result<> append_batches(Bytes batches, SegmentLayout layout,
                           std::uint64_t max_segment_size = UINT64_MAX);
-  // The same for the batches of one entry, whose memory the log may keep. file is null, or is where
-  // this very entry is being written.
-  Result<> append_entry_batches(const Buffer& batches, SegmentLayout layout,
-                                const std::shared_ptr<BatchFile>& file);
+  // The same for the batches of one entry, whose memory the log may keep.
+  Result<> append_entry_batches(const Buffer& batches, SegmentLayout layout);
   // The same for blocks, which passed check_block_sequence, and start at or above the start. They
   // are stored unchanged, and can be read once they are written.
   Result<> append_blocks(Buffer blocks, std::uint64_t max_segment_size);
@@ -86,11 +84,6 @@ class SegmentLog {
 
   // Discards the batches from start on. Returns kInvalidArgument unless the log then ends there.
   Result<> prepare_append(Offset start);
-  // Precedes batches of layout at the end of the log. Returns whether they continue file's segment.
-  bool adopt_batch_file(const std::shared_ptr<BatchFile>& file, SegmentLayout layout);
-  // The segment of a BatchFile takes no other batches.
-  void seal_batch_file();
-  void add_batches(Bytes batches, SegmentLayout layout, std::uint64_t max_segment_size);
   void handle_job_done(const Result<>& result);
   void start_read(Offset offset, PendingRead read);
   void continue_read(Offset offset, PendingRead read);
@@ -112,8 +105,6 @@ class SegmentLog {
   SegmentRepairer repairer_{parts_};
   DamageMarkers damage_markers_{parts_};
   SegmentRecovery recovery_{*this, parts_, retention_, damage_markers_};
-  // That of the last segment, or null.
-  std::shared_ptr<BatchFile> batch_file_;
   mutable bool has_reported_backlog_ = false;
   bool is_measuring_files_ = false;
   bool is_closed_ = false;

@@ -34,9 +34,8 @@ Result<> SegmentRecovery::open_segments() {
     if (!segment.has_data) missing_base_offsets_.push_back(segment.base_offset);
   }
   if (!segments.empty()) {
-    // A batch file has no imported batches.
-    unadopted_reader_ = std::make_shared<SalvageReader>(parts_.table.get_directory(),
-                                                        parts_.table.get_group(), Offset{0});
+    unadopted_reader_ =
+        std::make_shared<SalvageReader>(parts_.table.get_directory(), parts_.table.get_group());
   }
   TRY(retention_.load_expiry_markers());
   TRY(damage_markers_.load_markers());
@@ -155,18 +154,8 @@ void SegmentRecovery::restore_lost_segment(Offset base_offset, SegmentLayout lay
 void SegmentRecovery::verify_suspected_ranges() {
   damage_markers_.verify_marked_ranges();
   Offset limit = parts_.writer.get_written_end();
-  // The log writes the later offsets again, with other boundaries.
-  std::erase_if(lost_base_offsets_, [&](Offset offset) { return offset >= limit; });
   for (const Offset base_offset : std::views::reverse(lost_base_offsets_)) {
     if (base_offset <= parts_.table.get_start() || base_offset >= limit) continue;
-    // The file before it may end with the blocks of abandoned entries, at the same offsets.
-    if (parts_.table.get_name(base_offset).layout == kBlockLayout &&
-        parts_.table.find_segment(base_offset).start < base_offset) {
-      parts_.table.insert_segment(base_offset, kBlockLayout);
-      parts_.damage.add_range(parts_.table.find_segment(base_offset));
-      limit = base_offset;
-      continue;
-    }
     // One read finds all that is missing from the end of a file.
     limit = parts_.table.find_segment(base_offset).start;
     if (limit < base_offset) log_.read_batches(base_offset, 1, [](const Result<Buffer>&) {});

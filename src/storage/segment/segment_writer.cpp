@@ -34,16 +34,13 @@ Result<std::unique_ptr<io::File>> open_segment_file(io::Disk& disk, const Segmen
 Result<> SegmentWriter::Job::operator()(io::Disk& disk) {
   TRY(remove_segments(disk, discarded_names));
   if (finished_name) TRY(remove_tree(disk, finished_name->get_tail_path()));
-  if (!adopted_blocks.empty() && segment->end.position == 0) TRY(link_batch_file(disk));
   std::unique_ptr<io::File> file = std::move(segment->file);
   if (file) {
     permit = std::move(segment->permit);
   } else {
     file = TRY(open_segment_file(disk, segment->name, segment->end.position == 0));
   }
-  if (!adopted_blocks.empty() && segment->is_linked) {
-    adopt_blocks();
-  } else if (batches.size > 0) {
+  if (batches.size > 0) {
     if (follows_sync) TRY(segment->last_page.save_copy(disk, segment->name));
     TRY(write_pieces(*file));
   }
@@ -62,23 +59,6 @@ Result<> SegmentWriter::Job::operator()(io::Disk& disk) {
   }
   if (index) update_index_file(disk, *index);
   return {};
-}
-
-// Without the link, the job writes the batches itself.
-Result<> SegmentWriter::Job::link_batch_file(io::Disk& disk) const {
-  if (segment->is_linked) return {};
-  Result<> linked = disk.link_path(batch_file_path, segment->name.get_data_path());
-  segment->is_linked = linked.has_value();
-  if (linked) hit_probe<"segment.batch_file_linked">();
-  if (linked || linked.error().code == ErrorCode::kIo) return linked;
-  return {};
-}
-
-void SegmentWriter::Job::adopt_blocks() {
-  segment->end = adopted_blocks.back().get_end();
-  segment->written_back_size = segment->end.position;
-  segment->last_page = LastPage(segment->end.position);
-  segment->written_blocks = std::move(adopted_blocks);
 }
 
 Result<> SegmentWriter::Job::write_pieces(io::File& file) {
@@ -122,7 +102,6 @@ Result<> SegmentWriter::Job::write_back(io::File& file) const {
   const std::uint64_t end = segment->end.position / io::kBlockSize * io::kBlockSize;
   if (permit && end - segment->written_back_size < kMinWriteBackSize) return {};
   const std::uint64_t start = std::exchange(segment->written_back_size, end);
-  if (start == segment->end.position) return {};
   // Without a permit the file is closed, and the kernel can then forget a failed writeback.
   return file.write_back(start, (permit ? end : segment->end.position) - start);
 }
@@ -147,14 +126,6 @@ void SegmentWriter::schedule_write() {
   cache_.enforce_limits();
 }
 
-void SegmentWriter::add_batch_file(const std::shared_ptr<BatchFile>& file) {
-  batch_files_[file->base_offset] = file;
-  file->on_progress = lifetime_.guard_callback([this] {
-    start_job();
-    schedule_write();
-  });
-}
-
 void SegmentWriter::write_batches(Task on_written) {
   waiters_.push_back({.end = table_.get_end(), .on_done = std::move(on_written)});
   notify_waiters();
@@ -170,7 +141,6 @@ void SegmentWriter::sync_batches(Task on_synced) {
 
 void SegmentWriter::discard_below(Offset offset) {
   tail_.drop_blocks_below(offset);
-  batch_files_.erase(batch_files_.begin(), batch_files_.lower_bound(offset));
   if (segment_ && segment_->name.base_offset < offset) segment_.reset();
   written_end_ = std::max(written_end_, offset);
   synced_end_ = std::max(synced_end_, offset);
@@ -180,7 +150,6 @@ void SegmentWriter::discard_below(Offset offset) {
 
 void SegmentWriter::discard_from(Offset offset, const std::vector<SegmentName>& names) {
   tail_.drop_batches_from(offset);
-  batch_files_.erase(batch_files_.lower_bound(offset), batch_files_.end());
   std::erase_if(imported_blocks_,
                 [&](const ImportedBlock& block) { return block.range.start >= offset; });
   for (ImportedBlock& block : imported_blocks_) block.range.end = std::min(block.range.end, offset);
@@ -243,7 +212,6 @@ void SegmentWriter::start_job(Permit permit) {
     if (size > 0 && !has_blocks) tail_.mark_written(end);
     // After a discard, another segment can have the same base offset.
     if (segment == segment_) {
-      release_adopted_blocks(*segment);
       table_.add_written_blocks(segment->name.base_offset, segment->written_blocks);
       table_.set_file_size(segment->name.base_offset, segment->end.position);
     }
@@ -269,9 +237,7 @@ std::optional<SegmentWriter::Job> SegmentWriter::plan_job(bool is_write_due) {
   const bool is_write_awaited = !waiters_.empty() && written_end_ < waiters_.back().end;
   if (is_write_awaited || (is_write_due && written_end_ < table_.get_end())) {
     const std::size_t factor = cache_.has_write_pressure() ? kPressureWriteFactor : 1;
-    job.batches = get_unwritten(factor * options.write_size);
-    if (!select_adopted_blocks(job)) return std::nullopt;
-    UnwrittenBatches batches = std::exchange(job.batches, {.end = {.offset = written_end_}});
+    UnwrittenBatches batches = get_unwritten(factor * options.write_size);
     const Offset base_offset = batches.segment_base;
     const MonotonicTime now = cache_.get_loop().get_monotonic_time();
     if (!segment_ || (segment_->name.base_offset != base_offset && segment_->unsynced_size == 0)) {
@@ -291,8 +257,6 @@ std::optional<SegmentWriter::Job> SegmentWriter::plan_job(bool is_write_due) {
           now + std::min(now - segment_->opened_at, kMaxSmallBlockDelay);
       job.batches = std::move(batches);
       job.has_blocks = !imported_blocks_.empty();
-    } else {
-      job.adopted_blocks.clear();
     }
   } else if (sync_waiter == waiters_.end()) {
     return std::nullopt;
@@ -318,38 +282,6 @@ UnwrittenBatches SegmentWriter::get_unwritten(std::size_t max_size) const {
     result.end.offset = block.range.end;
   }
   return result;
-}
-
-bool SegmentWriter::select_adopted_blocks(Job& job) const {
-  const auto found = batch_files_.find(job.batches.segment_base);
-  if (found == batch_files_.end()) return true;
-  const BatchFile& file = *found->second;
-  if (file.blocks.empty()) return file.has_failed;
-  UnwrittenBatches& batches = job.batches = tail_.get_unwritten(SIZE_MAX);
-  std::size_t size = 0;
-  for (const LocatedBlock& block : file.blocks) {
-    if (block.header.start >= batches.end.offset) break;
-    job.adopted_blocks.push_back(block);
-    size += block.header.restored_size;
-  }
-  job.batch_file_path = file.path;
-  if (size < batches.size) batches.truncate(size, job.adopted_blocks.back().header.end);
-  return true;
-}
-
-void SegmentWriter::release_adopted_blocks(const OpenSegment& segment) {
-  batch_files_.erase(batch_files_.begin(), batch_files_.lower_bound(segment.name.base_offset));
-  const auto found = batch_files_.find(segment.name.base_offset);
-  if (found == batch_files_.end()) return;
-  BatchFile& file = *found->second;
-  if (!segment.is_linked) {
-    hit_probe<"segment.batch_file_not_linked">();
-    file.is_sealed = true;
-    batch_files_.erase(found);
-    return;
-  }
-  while (!file.blocks.empty() && file.blocks.front().position < segment.end.position)
-    file.blocks.pop_front();
 }
 
 void SegmentWriter::drop_written_blocks() {

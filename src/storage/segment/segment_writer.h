@@ -1,12 +1,10 @@
 #pragma once
 
-#include <map>
 #include <memory>
 #include <vector>
 
 #include "base/lifetime.h"
 #include "storage/file_queue.h"
-#include "storage/segment/batch_file.h"
 #include "storage/segment/saved_pages.h"
 #include "storage/segment/segment_table.h"
 #include "storage/segment/tail_buffer.h"
@@ -35,8 +33,6 @@ class SegmentWriter {
   void add_block(Offset segment_base, const BlockHeader& header, Buffer bytes) {
     imported_blocks_.push_back({segment_base, {header.start, header.end}, std::move(bytes)});
   }
-  // The segment that starts at the base offset of file takes its blocks instead of writing them.
-  void add_batch_file(const std::shared_ptr<BatchFile>& file);
   // Reports once the batches added so far are written, or a write found no space.
   void write_batches(Task on_written);
   // Reports once they are durable.
@@ -63,13 +59,11 @@ class SegmentWriter {
     std::size_t stored_point_count = 1;
     // What the last job added to a file of layout 3.
     std::vector<LocatedBlock> written_blocks;
-    LastPage last_page{0};
+    LastPage last_page;
     CompressionBackoff backoff;
     std::unique_ptr<io::File> file;
     std::uint64_t written_back_size = 0;
     bool is_name_durable = false;
-    // The file is a BatchFile.
-    bool is_linked = false;
   };
 
   struct ImportedBlock {
@@ -85,9 +79,6 @@ class SegmentWriter {
     // The synced predecessor of a segment that this job starts.
     std::optional<SegmentName> finished_name;
     UnwrittenBatches batches;
-    // The blocks of batches, if the BatchFile at batch_file_path has them.
-    std::vector<LocatedBlock> adopted_blocks;
-    std::string batch_file_path;
     // The pieces of batches are imported blocks.
     bool has_blocks = false;
     bool defers_compression = false;
@@ -100,8 +91,6 @@ class SegmentWriter {
     std::optional<SegmentIndex> index;
 
     Result<> operator()(io::Disk& disk);
-    Result<> link_batch_file(io::Disk& disk) const;
-    void adopt_blocks();
     Result<> write_pieces(io::File& file);
     Result<> append_bytes(io::File& file, Bytes bytes) const;
     void update_index_file(io::Disk& disk, SegmentIndex& new_index) const;
@@ -119,9 +108,6 @@ class SegmentWriter {
   void start_job(Permit permit = nullptr);
   std::optional<Job> plan_job(bool is_write_due);
   UnwrittenBatches get_unwritten(std::size_t max_size) const;
-  // Limits job.batches to the durable blocks of their BatchFile. Returns false if it has none yet.
-  bool select_adopted_blocks(Job& job) const;
-  void release_adopted_blocks(const OpenSegment& segment);
   void drop_written_blocks();
   void handle_failure(const Error& error);
   void notify_waiters();
@@ -139,8 +125,6 @@ class SegmentWriter {
   // Exists from a write that found no space until one that succeeds.
   std::unique_ptr<io::Timer> retry_timer_;
   std::shared_ptr<OpenSegment> segment_;
-  // By base offset, for segment_ and its successors.
-  std::map<Offset, std::shared_ptr<BatchFile>> batch_files_;
   std::vector<Waiter> waiters_;
   // They precede the batches of the tail.
   std::vector<ImportedBlock> imported_blocks_;

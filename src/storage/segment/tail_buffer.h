@@ -16,9 +16,6 @@ struct UnwrittenBatches {
   std::vector<Buffer> pieces;
   std::size_t size = 0;
   Cursor end;
-
-  // Keeps the first new_size bytes, which end at end_offset.
-  void truncate(std::size_t new_size, Offset end_offset);
 };
 
 // The newest batches of a log: all that are unwritten, and written ones until the cache evicts

@@ -213,8 +213,7 @@ def test_verify_reports_no_difference_where_damage_ends_a_read(start_fault_clust
     for index in range(220):
         assert append_record(cluster, 1, b"value %d;" % index + make_filler_bytes(100_000)) == 0
     with node_faults.stop_nodes(cluster, [3]):
-        path, = (path for path in cluster.get_data_directory(3).glob(damage.SEGMENTS)
-                 if b"value 169;" in path.read_bytes())
+        path, = cluster.get_data_directory(3).glob(damage.SEGMENTS)
         damage.overwrite_bytes(path, path.read_bytes().index(b"value 169;"), b"damage")
     cluster.wait_until_recovered()
     cluster.run_admin("cluster", "verify")

@@ -74,8 +74,7 @@ TEST(Block, RestoresLargeAndSmallPayloadsInAnyOrder) {
                              {40'000, 10, 40'000},
                              {10, 90'000}}) {
       const Buffer batches = make_large_batches(random, sizes, is_compressible);
-      const Buffer blocks = compress_batches({&batches, 1}, kGroup, {.alignment = 4096});
-      EXPECT_EQ(blocks.size() % 4096, 0);
+      const Buffer blocks = compress_batches({&batches, 1}, kGroup);
       EXPECT_EQ(blocks.size() < batches.size(), is_compressible);
       EXPECT_TRUE(storage::check_block_sequence(blocks, kGroup));
       EXPECT_TRUE(expand_blocks(blocks).value() == batches);
