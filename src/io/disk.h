@@ -68,6 +68,8 @@ class File {
   virtual Result<std::uint64_t> get_size() = 0;
   // Returns the first position at which a write needs disk space.
   virtual Result<std::uint64_t> find_first_hole() { return get_size(); }
+  // Returns the size of the hole at the start of the file.
+  virtual Result<std::uint64_t> measure_deallocated_prefix() = 0;
   virtual Result<FileIdentity> get_identity() = 0;
   // True once no path names the file. It does no I/O, so an event loop may call it.
   virtual bool is_unlinked() const = 0;

@@ -97,6 +97,10 @@ class ProcessDisk::OpenFile final : public io::File {
     return {};
   }
 
+  Result<std::uint64_t> measure_deallocated_prefix() override {
+    return std::min<std::uint64_t>(inode_->hole_size, inode_->get_content().get_size());
+  }
+
   Result<std::uint64_t> get_size() override { return inode_->get_content().get_size(); }
   Result<io::FileIdentity> get_identity() override { return inode_->identity; }
   bool is_unlinked() const override { return !inode_->is_linked; }

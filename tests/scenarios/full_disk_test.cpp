@@ -46,6 +46,19 @@ TEST(FullDisks, TwoPurgeNoDeletedTopic) {
   EXPECT_TRUE(result || has_error(result, ErrorCode::kNotFound)) << result.error().message;
 }
 
+void remove_indexes(environment::FileSystem& files) {
+  for (const std::string& path : files.list_files()) {
+    if (path.ends_with(".index")) files.remove_tree(path);
+  }
+}
+
+void set_retention_size(FaultCluster& cluster, std::int64_t size) {
+  cluster.call_admin(1, "topic.alter",
+                     {{"name", "events"},
+                      {"config", {{"retention.bytes", std::to_string(size)}}},
+                      {"force", true}});
+}
+
 // Has a single segment of 6 MiB on disks that are full, with 1 MiB available.
 class SingleSegmentCluster : public FaultCluster {
  public:
@@ -60,10 +73,7 @@ class SingleSegmentCluster : public FaultCluster {
   }
 
   void lower_retention(std::int64_t size) {
-    call_admin(1, "topic.alter",
-               {{"name", "events"},
-                {"config", {{"retention.bytes", std::to_string(size)}}},
-                {"force", true}});
+    set_retention_size(*this, size);
     run_for(60s);
     EXPECT_LT(read_values(1).size(), 90);
   }
@@ -95,11 +105,7 @@ TEST(FullDisks, RetentionAboveTheAvailableSpaceFreesASingleSegment) {
   EXPECT_TRUE(std::equal(values.rbegin(), values.rend(), old_values.rbegin()));
   // Without its index, a boot must find the retained blocks behind the hole.
   cluster.power_off_nodes({1, 2, 3});
-  for (const int node : {1, 2, 3}) {
-    for (const std::string& path : cluster.get_files(node).list_files()) {
-      if (path.ends_with(".index")) cluster.get_files(node).remove_tree(path);
-    }
-  }
+  for (const int node : {1, 2, 3}) remove_indexes(cluster.get_files(node));
   cluster.start_nodes({1, 2, 3});
   EXPECT_TRUE(cluster.read_values(1) == values);
   cluster.append_value(1, "value");
@@ -121,6 +127,149 @@ TEST(FullDisks, RetentionAboveTheAvailableSpaceFreesASegmentWithoutBlocks) {
   expect_known_bug(4920, [&] { EXPECT_TRUE(can_append); });
   cluster.lower_retention(128 << 10);
   EXPECT_TRUE(cluster.try_append(1, "value"));
+}
+
+// Bug 4951. Each member has a segment of 6 MiB, and a last record whose write finds no space.
+class PausedSegmentWriter : public testing::TestWithParam<NodeIds> {
+ protected:
+  PausedSegmentWriter() {
+    for (std::uint32_t seed = 1; seed <= 96; ++seed)
+      cluster.append_value(1, make_filler(64 << 10, seed));
+    cluster.wait_until_recovered();
+  }
+
+  static FaultClusterOptions make_member_options() {
+    FaultClusterOptions options = make_options();
+    options.members = GetParam();
+    options.node_options.control.record_deletion_delay = 0s;
+    return options;
+  }
+
+  // Writes find space again once missing_size bytes are freed.
+  void pause_writers(std::uint64_t missing_size) {
+    for (const int node : GetParam())
+      cluster.get_files(node).set_capacity(cluster.get_files(node).get_used_bytes() - missing_size);
+    ASSERT_TRUE(cluster.try_append(1, make_filler(64 << 10, 97)));
+    cluster.run_for(10s);
+    ASSERT_FALSE(cluster.try_append(1, "refused"));
+    values = cluster.read_values(1);
+    ASSERT_EQ(values.size(), 97);
+  }
+
+  void expect_last_values(std::size_t min_count, std::size_t max_count) {
+    const Values retained_values = cluster.read_values(1);
+    ASSERT_THAT(retained_values.size(),
+                testing::AllOf(testing::Ge(min_count), testing::Le(max_count)));
+    EXPECT_TRUE(std::equal(retained_values.rbegin(), retained_values.rend(), values.rbegin()));
+  }
+
+  void expect_healthy_cluster() {
+    cluster.append_value(1, "value");
+    cluster.wait_for_status(1, {{"is_healthy", true}});
+    EXPECT_EQ(cluster.call_admin(1, "cluster.verify").at("is_consistent"), true);
+  }
+
+  FaultCluster cluster{make_member_options()};
+  Values values;
+};
+
+TEST_P(PausedSegmentWriter, LowerRetentionFreesTheExpiredPrefix) {
+  pause_writers(1 << 20);
+  set_retention_size(cluster, 2 << 20);
+  cluster.run_for(30s);
+  expect_last_values(31, 48);
+  ASSERT_TRUE(cluster.try_append(1, "value"));
+  expect_healthy_cluster();
+}
+
+TEST_P(PausedSegmentWriter, DeletionUpToTheUnwrittenRecordFreesTheFile) {
+  pause_writers(1 << 20);
+  cluster.retry_request(1, make_deletion(96));
+  cluster.run_for(30s);
+  expect_last_values(1, 1);
+  ASSERT_TRUE(cluster.try_append(1, "value"));
+  expect_healthy_cluster();
+}
+
+TEST_P(PausedSegmentWriter, BootFromACheckpointInsideTheHoleKeepsTheRetainedRecords) {
+  pause_writers(5 << 20);
+  const std::uint64_t used_size = cluster.get_files(1).get_used_bytes();
+  set_retention_size(cluster, 2 << 20);
+  cluster.run_for(30s);
+  ASSERT_LT(cluster.get_files(1).get_used_bytes(), used_size - (3 << 20));
+  // The writer still finds no space, so no checkpoint has the new start.
+  ASSERT_FALSE(cluster.try_append(1, "refused"));
+  cluster.kill_nodes(GetParam());
+  for (const int node : GetParam()) {
+    remove_indexes(cluster.get_files(node));
+    cluster.get_files(node).set_capacity(1 << 30);
+  }
+  cluster.start_nodes(GetParam());
+  cluster.wait_until_recovered();
+  expect_last_values(31, 48);
+  expect_healthy_cluster();
+}
+
+INSTANTIATE_TEST_SUITE_P(Members, PausedSegmentWriter,
+                         testing::Values(NodeIds{1}, NodeIds{1, 2, 3}));
+
+// Has a segment of 8 MiB whose first half is a hole. Its records compress to about a half.
+class SegmentWithHole : public testing::Test {
+ protected:
+  SegmentWithHole() {
+    for (std::uint32_t seed = 1; seed <= 256; ++seed) {
+      std::string value = make_filler(64 << 10, seed);
+      for (char& byte : value) byte = static_cast<char>(byte & 0x0F);
+      cluster.append_value(1, value);
+    }
+    cluster.wait_until_recovered();
+    files.set_capacity(files.get_used_bytes() + (1 << 19));
+    cluster.run_for(10s);
+    set_retention_size(cluster, 8 << 20);
+    cluster.run_for(60s);
+    files.set_capacity(1 << 30);
+  }
+
+  static FaultClusterOptions make_volume_options() {
+    FaultClusterOptions options = make_options();
+    options.members = {1};
+    options.node_options.data_directories = {"/disk-1", "/disk-2"};
+    return options;
+  }
+
+  FaultCluster cluster{make_volume_options()};
+  environment::FileSystem& files = cluster.get_files(1);
+};
+
+TEST_F(SegmentWithHole, StoredSizeExcludesTheHole) {
+  const auto expect_stored_size = [&] {
+    cluster.run_for(20s);
+    const std::uint64_t size = cluster.describe_partition(1).at("stored_bytes");
+    EXPECT_THAT(size, testing::AllOf(testing::Gt(4 << 20), testing::Lt(6 << 20)));
+  };
+  expect_stored_size();
+  // The boot finds no space for a trim.
+  files.set_capacity(files.get_used_bytes() + (4 << 20));
+  cluster.kill_nodes({1});
+  cluster.start_nodes({1});
+  expect_stored_size();
+}
+
+TEST_F(SegmentWithHole, MoveToAnotherDiskDoesNotWriteTheHole) {
+  const Values values = cluster.read_values(1);
+  const std::string source = cluster.find_replica(1).at("data_directory");
+  std::uint64_t written_size = 0;
+  cluster.get_node(1).machine.set_disk_hook([&](const environment::DiskOperation& operation) {
+    if (operation.path.find("/incoming/") != std::string::npos)
+      written_size += operation.bytes.size();
+    return environment::DiskFault::kNone;
+  });
+  files.limit_reported_space(source, 64 << 20);
+  cluster.run_for(30s);
+  cluster.get_node(1).machine.set_disk_hook(nullptr);
+  EXPECT_NE(cluster.find_replica(1).at("data_directory"), source);
+  EXPECT_THAT(written_size, testing::AllOf(testing::Gt(4 << 20), testing::Lt(6 << 20)));
+  EXPECT_TRUE(cluster.read_values(1) == values);
 }
 
 TEST(FullDisks, PartitionsWithUncommittedEntriesServeReadsAfterRestart) {

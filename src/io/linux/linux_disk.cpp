@@ -245,6 +245,14 @@ Result<std::uint64_t> LinuxFile::find_first_hole() {
   return position;
 }
 
+Result<std::uint64_t> LinuxFile::measure_deallocated_prefix() {
+  const off_t position = ::lseek(descriptor_.get(), 0, SEEK_DATA);
+  if (position >= 0) return position;
+  // ENXIO means that the file has no data.
+  if (errno == ENXIO) return get_size();
+  return make_system_error("find data in", path_);
+}
+
 Result<FileIdentity> LinuxFile::get_identity() {
   struct statx status{};
   TRY(check_status(::statx(descriptor_.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status),

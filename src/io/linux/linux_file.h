@@ -20,6 +20,7 @@ class LinuxFile final : public File {
   Result<> deallocate_prefix(std::uint64_t size) override;
   Result<std::uint64_t> get_size() override;
   Result<std::uint64_t> find_first_hole() override;
+  Result<std::uint64_t> measure_deallocated_prefix() override;
   Result<FileIdentity> get_identity() override;
   bool is_unlinked() const override;
   Result<FileTimes> get_times() override;

@@ -114,6 +114,8 @@ void SegmentCopier::write_chunk(Buffer chunk, replica::TransferLimiter::Permit p
     const auto file = TRY(disk.open_file(fmt::format("{}/{}", get_incoming_path(path), name),
                                          {.is_writable = true, .should_create = true}));
     if (position == 0) TRY(file->set_size(0));
+    // The hole of a trimmed segment must take no space on the target either.
+    if (!is_last && std::ranges::all_of(Bytes(chunk), std::logical_not())) return {};
     TRY(file->write_at(position, chunk));
     TRY(is_last ? file->sync_data() : file->write_back(position, chunk.size()));
     file->release_cache(position + chunk.size());

@@ -31,7 +31,7 @@ Result<std::uint64_t> measure_files(io::Disk& disk, const std::string& directory
   for (const std::string& name : TRY(disk.list_directory(directory))) {
     const std::unique_ptr<io::File> file =
         TRY(disk.open_file(fmt::format("{}/{}", directory, name), {}));
-    size += TRY(file->get_size());
+    size += TRY(file->get_size()) - TRY(file->measure_deallocated_prefix());
   }
   return size;
 }

@@ -10,6 +10,11 @@ namespace {
 // A log that adds more between two checkpoints is not slow, and syncs its own file.
 constexpr std::size_t kMaxRunSize = 64 << 10;
 
+struct FileSize {
+  std::uint64_t total = 0;
+  std::uint64_t hole = 0;
+};
+
 }  // namespace
 
 Result<OffsetInterval> check_batch_sequence(Bytes batches) {
@@ -94,17 +99,21 @@ std::optional<std::uint64_t> SegmentLog::poll_stored_size() {
     is_measuring_files_ = true;
     maintenance_queue_->submit_job(
         [names = std::move(names)](io::Disk& disk) {
-          std::map<Offset, std::uint64_t> sizes;
+          std::map<Offset, FileSize> sizes;
           for (const SegmentName& name : names) {
-            if (const auto file = disk.open_file(name.get_data_path(), {}))
-              sizes[name.base_offset] = (*file)->get_size().value_or(0);
+            if (const auto file = disk.open_file(name.get_data_path(), {})) {
+              sizes[name.base_offset] = {(*file)->get_size().value_or(0),
+                                         (*file)->measure_deallocated_prefix().value_or(0)};
+            }
           }
           return sizes;
         },
-        [this](const std::map<Offset, std::uint64_t>& sizes) {
+        [this](const std::map<Offset, FileSize>& sizes) {
           is_measuring_files_ = false;
-          for (const auto& [base_offset, size] : sizes)
-            table_.set_file_size(base_offset, size, /*is_initial=*/true);
+          for (const auto& [base_offset, size] : sizes) {
+            table_.set_file_size(base_offset, size.total, /*is_initial=*/true);
+            table_.set_hole_size(base_offset, size.hole);
+          }
         });
   }
   if (is_measuring_files_) return std::nullopt;
@@ -298,6 +307,7 @@ void SegmentLog::handle_job_done(const Result<>& result) {
     }
     // The checkpoint that would release expired segments waits for this very write.
     retention_.delete_expired_segments();
+    trimmer_.deallocate_expired_prefix();
   }
   compressor_.schedule_rewrite();
   if (std::exchange(has_reported_backlog_, false)) listener_.handle_backlog_change();

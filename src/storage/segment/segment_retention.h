@@ -34,7 +34,9 @@ class SegmentRetention {
   void adopt_start(Offset start);
   // Raises the start to the highest expiry marker.
   void adopt_expiry_marker();
-  // Returns whether only an expiry marker vouches for the start, and clears that state.
+  // Whether only an expiry marker vouches for the start.
+  bool is_start_unconfirmed() const { return is_start_unconfirmed_; }
+  // Returns the same, and clears that state.
   bool take_unconfirmed_start() { return std::exchange(is_start_unconfirmed_, false); }
 
  private:

@@ -161,8 +161,13 @@ void SegmentTable::set_file_size(Offset base_offset, std::uint64_t size, bool is
   total_file_size_ += segment->file_size;
 }
 
+void SegmentTable::set_hole_size(Offset base_offset, std::uint64_t size) {
+  if (!segments_.empty() && segments_.front().base_offset == base_offset) hole_size_ = size;
+}
+
 void SegmentTable::erase_derived_state(Offset base_offset) {
   set_file_size(base_offset, 0);
+  set_hole_size(base_offset, 0);
   cached_indexes_.erase(base_offset);
   clear_deferred(base_offset);
 }

@@ -76,7 +76,12 @@ class SegmentTable {
 
   // Ignores a segment that no longer exists, and with is_initial one whose size is known.
   void set_file_size(Offset base_offset, std::uint64_t size, bool is_initial = false);
-  std::uint64_t get_total_file_size() const { return total_file_size_; }
+  // Records the hole at the start of the first segment's file. Ignores any other base_offset.
+  void set_hole_size(Offset base_offset, std::uint64_t size);
+  // Excludes that hole.
+  std::uint64_t get_total_file_size() const {
+    return total_file_size_ - std::min<std::uint64_t>(total_file_size_, hole_size_);
+  }
 
   // The segments that are known to have a deferred block.
   void mark_deferred(Offset base_offset) { deferred_segments_.insert(base_offset); }
@@ -122,6 +127,7 @@ class SegmentTable {
   std::optional<SegmentIndex> active_index_;
   std::uint64_t restored_size_ = 0;
   std::uint64_t total_file_size_ = 0;
+  std::uint64_t hole_size_ = 0;
   std::map<Offset, CachedIndex> cached_indexes_;
   std::set<Offset> deferred_segments_;
 };

@@ -11,6 +11,31 @@ constexpr std::size_t kStepSize = 512 << 10;
 constexpr Duration kPermitDelay = 200ms;
 constexpr Duration kRetryDelay = 5s;
 
+std::uint64_t get_hole_size(std::uint64_t prefix_size) {
+  return prefix_size - (prefix_size % io::kBlockSize);
+}
+
+// Readers take the hole for damage among expired records. Only in kBlockLayout do they find the
+// batches behind that without an index.
+bool can_deallocate_prefix(const SegmentName& name, std::uint64_t prefix_size) {
+  return name.layout == kBlockLayout && get_hole_size(prefix_size) > 0;
+}
+
+Result<> deallocate_prefix(io::Disk& disk, const SegmentName& name, Offset start,
+                           std::uint64_t prefix_size) {
+  // A repair can have moved the blocks since prefix_size was measured.
+  const std::optional<LocatedBlock> block =
+      TRY(BlockScanner::open_file(disk, name)).read_block(prefix_size);
+  if (!block || block->header.start > start)
+    return make_error(ErrorCode::kUnavailable, "no expired prefix ends at {}", prefix_size);
+  return TRY(disk.open_file(name.get_data_path(), {.is_writable = true}))
+      ->deallocate_prefix(get_hole_size(prefix_size));
+}
+
+void log_postponed_trim(GroupId group, const Error& error) {
+  log_warning("event=segment_trim_postponed group={} cause={:?}", group, error.message);
+}
+
 }  // namespace
 
 struct SegmentTrimmer::Trim {
@@ -29,26 +54,14 @@ struct SegmentTrimmer::Trim {
     return {old_name.directory, old_name.group, start, old_name.layout};
   }
 
-  // Readers take the hole for damage among expired records. Only in kBlockLayout do they find the
-  // batches behind that without an index.
-  Result<> deallocate_prefix(io::Disk& disk, std::uint64_t prefix_size) const {
-    // A repair can have moved the blocks since prefix_size was measured.
-    const std::optional<LocatedBlock> block =
-        TRY(BlockScanner::open_file(disk, old_name)).read_block(prefix_size);
-    if (!block || block->header.start > start)
-      return make_error(ErrorCode::kUnavailable, "no expired prefix ends at {}", prefix_size);
-    return TRY(disk.open_file(old_name.get_data_path(), {.is_writable = true}))
-        ->deallocate_prefix(prefix_size - (prefix_size % io::kBlockSize));
-  }
-
   // If the copy does not fit, this frees the prefix in place instead, and leaves copy null.
   Result<> open_copy(io::Disk& disk, std::uint64_t prefix_size) {
     const std::uint64_t size = TRY(TRY(disk.open_file(old_name.get_data_path(), {}))->get_size());
     // The other shards may be copying too.
     const std::uint64_t needed_size = 2 * (size - std::min(size, prefix_size));
     if (TRY(disk.get_space(old_name.directory)).available_bytes < needed_size) {
-      if (old_name.layout == kBlockLayout && prefix_size >= io::kBlockSize)
-        return deallocate_prefix(disk, prefix_size);
+      if (can_deallocate_prefix(old_name, prefix_size))
+        return deallocate_prefix(disk, old_name, start, prefix_size);
       return make_error(ErrorCode::kNoSpace, "fewer than {} bytes are available", needed_size);
     }
     TRY(remove_tree(disk, old_name.get_copy_path()));
@@ -84,6 +97,43 @@ void SegmentTrimmer::schedule_trim(Offset start, std::uint64_t min_size) {
                                       .min_size = min_size,
                                       .truncation_count = table.get_truncation_count()});
   start_attempt();
+}
+
+void SegmentTrimmer::deallocate_expired_prefix() {
+  const SegmentTable& table = parts_.table;
+  const Offset start = table.get_start();
+  if (is_stopped_ || deallocation_permit_ || retention_.is_start_unconfirmed() ||
+      start == deallocated_end_ || start >= table.get_end() ||
+      table.get_first_base_offset() >= std::min(start, parts_.writer.get_written_end()) ||
+      table.count_segments_below(start) > 0)
+    return;
+  deallocation_permit_ = parts_.cache.acquire_rewrite_permit();
+  if (!deallocation_permit_) return;
+  auto on_located = [this, start,
+                     name = table.get_name(start)](const Result<SegmentReader::Location>& found) {
+    if (!found || is_stopped_ || parts_.table.get_start() < start ||
+        found->segment_base != name.base_offset) {
+      deallocation_permit_.reset();
+      return;
+    }
+    deallocated_end_ = start;
+    // If start is not written yet, the last blocks stay, because the job verifies one.
+    const SegmentIndex* index = parts_.table.find_index(name.base_offset);
+    const bool is_unwritten =
+        index != nullptr && !index->points.empty() && start >= index->end.offset;
+    const std::uint64_t prefix_size =
+        is_unwritten ? index->points.back().start.position : found->cursor.position;
+    if (!can_deallocate_prefix(name, prefix_size)) return deallocation_permit_.reset();
+    parts_.maintenance_queue.submit_job(
+        [=](io::Disk& disk) { return deallocate_prefix(disk, name, start, prefix_size); },
+        [=, this](const Result<>& result) {
+          deallocation_permit_.reset();
+          if (!result) return log_postponed_trim(name.group, result.error());
+          hit_probe<"segment.prefix_deallocated_before_checkpoint">();
+          record_hole(name, start, prefix_size);
+        });
+  };
+  parts_.reader.locate_offset(start, std::move(on_located));
 }
 
 std::optional<Offset> SegmentTrimmer::find_new_base_offset() const {
@@ -128,11 +178,16 @@ void SegmentTrimmer::open_copy(std::uint64_t prefix_size) {
       [trim = trim_, prefix_size](io::Disk& disk) { return trim->open_copy(disk, prefix_size); },
       make_step([this, prefix_size] {
         if (trim_->copy) return copy_batches();
-        hit_probe<"segment.prefix_deallocated">();
-        log_info("event=segment_prefix_deallocated group={} start_offset={} size={}",
-                 trim_->old_name.group, trim_->start, prefix_size);
+        record_hole(trim_->old_name, trim_->start, prefix_size);
         end_attempt(false);
       }));
+}
+
+void SegmentTrimmer::record_hole(const SegmentName& name, Offset start, std::uint64_t prefix_size) {
+  hit_probe<"segment.prefix_deallocated">();
+  log_info("event=segment_prefix_deallocated group={} start_offset={} size={}", name.group, start,
+           prefix_size);
+  parts_.table.set_hole_size(name.base_offset, get_hole_size(prefix_size));
 }
 
 void SegmentTrimmer::copy_batches() {
@@ -179,10 +234,7 @@ void SegmentTrimmer::replace_segment() {
 Function<void(const Result<>&)> SegmentTrimmer::make_step(Task on_success) {
   return [this, on_success = std::move(on_success)](const Result<>& result) mutable {
     if (result && is_current()) return on_success();
-    if (!result) {
-      log_warning("event=segment_trim_postponed group={} cause={:?}", trim_->old_name.group,
-                  result.error().message);
-    }
+    if (!result) log_postponed_trim(trim_->old_name.group, result.error());
     end_attempt(!result);
   };
 }

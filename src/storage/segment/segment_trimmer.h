@@ -18,6 +18,9 @@ class SegmentTrimmer {
   // Call it when a checkpoint with this start has become durable. It trims if the prefix takes more
   // than min_size bytes, and repeats a failed attempt until the start changes.
   void schedule_trim(Offset start, std::uint64_t min_size);
+  // Punches a hole below the start without waiting for a checkpoint. Call it after each write that
+  // finds no space. Until a boot has applied that start again, it can take the hole for damage.
+  void deallocate_expired_prefix();
   // Returns the base offset of the segment that a trim may be creating.
   std::optional<Offset> find_new_base_offset() const;
   void stop_trimming() { is_stopped_ = true; }
@@ -30,6 +33,7 @@ class SegmentTrimmer {
   void start_timer(Duration delay);
   void start_attempt();
   void open_copy(std::uint64_t prefix_size);
+  void record_hole(const SegmentName& name, Offset start, std::uint64_t prefix_size);
   void copy_batches();
   void replace_segment();
   // Returns a callback that runs on_success, or ends the attempt.
@@ -44,6 +48,10 @@ class SegmentTrimmer {
   std::pair<Offset, std::uint64_t> last_request_;
   // A checkpoint that became durable during a trim.
   std::optional<std::pair<Offset, std::uint64_t>> next_request_;
+  // Held while deallocate_expired_prefix works, so that no rewrite replaces the file.
+  Permit deallocation_permit_;
+  // The start of its last attempt.
+  Offset deallocated_end_;
   bool is_stopped_ = false;
 };
 

@@ -29,7 +29,6 @@ def append_values(cluster, count):
 
 
 @pytest.mark.bug(4951)
-@pytest.mark.known_bug(4951)
 def test_lower_retention_frees_a_segment_prefix_while_the_writer_is_paused(start_fault_cluster):
     cluster = start_fault_cluster(1, 1, 1, config={"segment.bytes": "1GiB"}, disk_size=DISK_SIZE,
                                   format_version=7, **SETTINGS)
