@@ -9,8 +9,8 @@ They saved 47% of the device's bytes: 356 for a record instead of 667. Against t
 
 | Cost | Detail |
 |---|---|
-| No demonstrated gain in rate | It was within the spread in the rounds below. On `1a5571ee`, `batched` reached 2.25 million records a second against 2.60 for 1.5.0; the cause was not traced. |
-| A slower restart | 3.0 s instead of 1.2 s after a SIGKILL under full load, before references were limited to 160 MiB. |
+| No demonstrated gain in rate | It was within the spread in the rounds below. On `1a5571ee`, `batched` reached 2.25 million records a second against 2.60 for 1.5.0. Three later runs of 10 s, in a fixed order, gave 2.09 (2.03-2.13) with batch files, 2.30 (2.14-3.02) without them, and 2.29 (2.26-2.40) for 1.5.0. |
+| A slower restart, at first | 3.0 s instead of 1.2 s after a SIGKILL under full load. With references limited to 160 MiB, those later runs showed no such cost: 1.9 s with batch files, and 2.2 s without. |
 | An open loss of records | After a copy of a directory without its hard links, damage and a second crash. Replay removed the segment, which was the only intact copy. |
 | A regression on full disks | After a crash and a boot on a full disk, retention did not free a batch file, so appends stayed refused. |
 | A leak | A file with abandoned entries kept its space while its shard was idle. |
@@ -67,7 +67,7 @@ The runs are short, the rounds differ by up to 30%, and the host was busy in the
 - Batch files take 356 device bytes for a record instead of 667. **Their gain in rate is within the spread on this disk.** Three more pairs gave 3.85, 4.51 and 2.02 against 3.85, 3.70 and 2.19.
   Those were meant to limit the bandwidth with `io.max`, which had no effect, so the gain on a volume that is limited by bandwidth is not measured.
 - At a million records a second in requests of 2,000, p50 was 3.7 (3.1-3.9) ms against 3.5 (3.0-4.6), with 1.1 against 1.3 cores.
-- The restart of 3 s read 320 MiB for each node. References are since limited to 160 MiB; the rate and the restart with that limit are not measured.
+- The restart of 3 s read 320 MiB for each node. References are since limited to 160 MiB; the [decision](#decision) has the rate and the restart with that limit.
 - The segments are about 4% larger at this load's entries of 150 KB (computed).
 
 | One node, one replica; million records/s | Twice | Once | Once, on tmpfs |
