@@ -258,17 +258,19 @@ TEST_F(SegmentWithHole, StoredSizeExcludesTheHole) {
 TEST_F(SegmentWithHole, MoveToAnotherDiskDoesNotWriteTheHole) {
   const Values values = cluster.read_values(1);
   const std::string source = cluster.find_replica(1).at("data_directory");
-  std::uint64_t written_size = 0;
+  std::uint64_t first_position = UINT64_MAX;
   cluster.get_node(1).machine.set_disk_hook([&](const environment::DiskOperation& operation) {
-    if (operation.path.find("/incoming/") != std::string::npos)
-      written_size += operation.bytes.size();
+    if (operation.kind == environment::DiskOperationKind::kWrite &&
+        operation.path.find("/incoming/") != std::string::npos &&
+        operation.path.ends_with(".segment"))
+      first_position = std::min(first_position, operation.position);
     return environment::DiskFault::kNone;
   });
   files.limit_reported_space(source, 64 << 20);
   cluster.run_for(30s);
   cluster.get_node(1).machine.set_disk_hook(nullptr);
   EXPECT_NE(cluster.find_replica(1).at("data_directory"), source);
-  EXPECT_THAT(written_size, testing::AllOf(testing::Gt(4 << 20), testing::Lt(6 << 20)));
+  EXPECT_THAT(first_position, testing::AllOf(testing::Gt(3 << 20), testing::Lt(5 << 20)));
   EXPECT_TRUE(cluster.read_values(1) == values);
 }
 
