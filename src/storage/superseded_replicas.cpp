@@ -40,15 +40,25 @@ auto get_progress(const Candidate& candidate) {
   return std::tuple(state.membership.epoch, state.view, state.log_view, head);
 }
 
+// A restored copy that is ahead has run while the other was absent, which lacks its promises.
+bool is_ahead_of_a_copy(const Candidate& restored, const std::vector<Candidate>& candidates) {
+  return std::ranges::any_of(candidates, [&](const Candidate& other) {
+    return other.replica->state &&
+           other.replica->state->identity == restored.replica->state->identity &&
+           get_progress(other) < get_progress(restored);
+  });
+}
+
 // Release 1.4.0 can leave two copies of one member without a move marker. Each is fresh only by its
 // own witness, so an older one counts as an old disk.
-auto rank_candidate(const Candidate& candidate, const format::Membership& membership,
-                    bool has_moved_copy) {
+auto rank_candidate(const Candidate& candidate, const std::vector<Candidate>& candidates,
+                    const format::Membership& membership, bool has_moved_copy) {
   const RecoveredReplica& replica = *candidate.replica;
+  const bool is_restored = replica.state && replica.state->damage.is_restored;
   // A moved copy can resume when its target's directory returns, so no empty learner replaces it.
   return std::tuple(replica.is_usable() && !(has_moved_copy && candidate.is_empty_learner()),
                     candidate.is_member_of(membership), !replica.is_moved,
-                    !replica.state || !replica.state->damage.is_restored, replica.is_fresh,
+                    !is_restored || is_ahead_of_a_copy(candidate, candidates), replica.is_fresh,
                     get_progress(candidate));
 }
 
@@ -102,7 +112,7 @@ SupersededReplicas find_superseded_replicas(std::span<DataDirectory> directories
     const bool has_moved_copy =
         std::ranges::any_of(candidates, &RecoveredReplica::is_moved, &Candidate::replica);
     const Candidate& kept = *std::ranges::max_element(candidates, {}, [&](const Candidate& other) {
-      return rank_candidate(other, membership, has_moved_copy);
+      return rank_candidate(other, candidates, membership, has_moved_copy);
     });
     bool has_standby = false;
     for (const Candidate& other : candidates) {

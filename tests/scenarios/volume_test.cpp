@@ -561,6 +561,32 @@ TEST_F(Volumes, MoveMarkerOfAnEarlierViewIsVoid) {
   EXPECT_THAT(find_paths(1, "/moved-"), testing::IsEmpty());
 }
 
+// Bug 1953. The backup has the copy from before the move, which serves while the target is absent.
+TEST_F(LostVolume, ReturningTargetOfAMoveDoesNotReplaceANewerRestoredSource) {
+  const std::string source = find_directory();
+  const environment::DiskImage image = files.capture_image();
+  files.limit_reported_space(source, 64 << 20);
+  world.run_for(20s);
+  ASSERT_NE(find_directory(), source);
+  files.limit_reported_space(source, UINT64_MAX);
+  for (int boot_count = 0; boot_count < 2; ++boot_count) {
+    node.machine.power_off();
+    start_nodes({1});
+    expect_records("first0");
+  }
+  node.machine.power_off();
+  files.restore_directory(image, source, RestoreLevel::kFile);
+  inject_errors(get_other_directory(source));
+  start_nodes({1});
+  expect_records("first0");
+  append_without_node_3();
+  node.machine.power_off();
+  node.machine.set_disk_hook(nullptr);
+  start_nodes({1});
+  expect_wait_for_node_2();
+  EXPECT_EQ(find_directory(), source);
+}
+
 TEST_F(LostVolume, SoleMemberMoves) {
   cluster.poll_admin(1, "topic.alter", {{"name", "events"}, {"replicas", 1}, {"force", true}},
                      Json::object());

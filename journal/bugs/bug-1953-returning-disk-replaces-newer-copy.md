@@ -1,0 +1,9 @@
+# Bug 1953: a returning disk replaces a newer copy of the same member
+
+- **Found by** a simulator seed, as a vote that lacked an acknowledged entry. By reading, 1.5.0 has the same ranking.
+- **Trigger:** a replica moves between two disks of a node. The source is then restored from a backup that precedes the move, and so has no move marker.
+  That copy recovers and serves while the target is absent. When the target returns, its higher boot count marks the source as restored again.
+- **Cause:** the boot preferred any copy that was not restored, and so archived the one with the later promises.
+- **Effect:** the older copy voted as an unproven disk. With `cold_start_quorum = "majority"`, it and one lagging peer lost an acknowledged record.
+- **Fix:** a restored copy that is ahead of another copy of the same member is kept. It recovers from its peers, as any restored replica does.
+- **Test:** `LostVolume.ReturningTargetOfAMoveDoesNotReplaceANewerRestoredSource`.
