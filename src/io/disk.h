@@ -68,6 +68,8 @@ class File {
   virtual Result<std::uint64_t> get_size() = 0;
   // Returns the first position at which a write needs disk space.
   virtual Result<std::uint64_t> find_first_hole() { return get_size(); }
+  // Returns the size of the hole at the start of the file.
+  virtual Result<std::uint64_t> measure_deallocated_prefix() = 0;
   virtual Result<FileIdentity> get_identity() = 0;
   // True once no path names the file. It does no I/O, so an event loop may call it.
   virtual bool is_unlinked() const = 0;
@@ -98,9 +100,6 @@ class Disk {
   // Atomically swaps two files of different directories. A sync of the directory of second makes it
   // durable. Returns kUnavailable if the file system cannot do that.
   virtual Result<> exchange_paths(const std::string& first, const std::string& second) = 0;
-  // Gives a file a second name, which a sync of its directory makes durable. Returns kUnavailable
-  // if the file system cannot do that.
-  virtual Result<> link_path(const std::string& from, const std::string& to) = 0;
   // Removes a file or an empty directory.
   virtual Result<> remove_path(const std::string& path) = 0;
   virtual Result<> create_directory(const std::string& path) = 0;
