@@ -3,6 +3,7 @@
 import json
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from kafka.protocol.fetch import FetchRequest
@@ -81,6 +82,28 @@ def test_comparison_before_a_demotion_permits_no_promotion(kafka, log, target):
     log.append_values([b"b"])
     assert "no current comparison" in get_promotion_refusal(target)
     run_mirror(kafka, target)
+    target.run_admin("topic", "promote", TOPIC)
+
+
+@pytest.mark.bug(1942)
+def test_single_comparison_permits_no_promotion(kafka, target):
+    def list_offsets(request):
+        if read_commits(target, "vrlog-mirror"):
+            has_first_comparison.set()
+            may_compare.wait(60)
+        return kafka.list_offsets(request)
+
+    has_first_comparison, may_compare = threading.Event(), threading.Event()
+    kafka.topics[TOPIC] = [MockLog()]
+    kafka.handlers[OffsetRequest[1]] = list_offsets
+    with ThreadPoolExecutor() as executor:
+        mirror = executor.submit(run_mirror, kafka, target)
+        try:
+            assert has_first_comparison.wait(60)
+            assert "had just connected" in get_promotion_refusal(target)
+        finally:
+            may_compare.set()
+        mirror.result()
     target.run_admin("topic", "promote", TOPIC)
 
 
