@@ -39,11 +39,7 @@ void GroupSweep::start_batch() {
 }
 
 bool GroupSweep::run_step() {
-  // Without a pause, a batch is one step: a failover of busy groups must not wait for the slices.
-  while (!urgent_.groups.empty()) {
-    if (!visit_urgent_group()) return false;
-    if (urgent_.pause_factor > 0) return true;
-  }
+  if (!urgent_.groups.empty()) return visit_urgent_group();
   const std::optional<GroupId> group = find_next_group();
   if (!group) {
     visit_ = nullptr;

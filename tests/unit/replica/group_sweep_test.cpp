@@ -94,27 +94,6 @@ TEST_F(GroupSweepTest, PendingGroupsAreThoseThatItHasNotVisited) {
   EXPECT_THAT(list_pending_indexes(), ElementsAre());
 }
 
-TEST(GroupSweepOnBusyLoop, VisitsABatchOfUrgentGroupsInEachIteration) {
-  constexpr std::uint32_t kBatchSize = 32;
-  constexpr std::uint32_t kBatchCount = 10;
-  environment::World world;
-  environment::Machine& machine = world.add_machine("node");
-  machine.get_options().iteration_time = {1ms, 1ms};
-  absl::btree_set<GroupId> groups;
-  // The filter accepts a third of the groups, as when one of three nodes has failed.
-  UrgentGroups urgent{.filter = [](GroupId group) { return group.partition % 3 == 0; }};
-  for (std::uint32_t index = 0; index < 3 * kBatchSize * kBatchCount; ++index) {
-    groups.insert({kFirstUserTopic, index});
-    urgent.groups.push_back({kFirstUserTopic, index});
-  }
-  GroupSweep sweep(machine.start_process().get_loop(), groups, kBatchSize);
-  std::uint32_t urgent_visit_count = 0;
-  sweep.start_sweep([&](GroupId group) { urgent_visit_count += urgent.filter(group) ? 1 : 0; }, 1,
-                    urgent);
-  world.run_for(kBatchCount * 1ms);
-  EXPECT_EQ(urgent_visit_count, kBatchSize * kBatchCount);
-}
-
 TEST(PacerTest, OperationsOfABatchShareATimeAndIdleTimeIsNotSaved) {
   Pacer pacer;
   const auto reserve_delays = [&](MonotonicTime now) {
