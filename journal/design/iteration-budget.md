@@ -79,6 +79,49 @@ The profile of single records on 1,200 partitions is flat, and its first entries
 One arena would make the threads contend, and a tunable needs the environment. From 256 replicas on a shard, the main thread therefore calls `MADV_COLLAPSE` on
 ranges that are 97% resident, which adds almost no memory. For 10,000 replicas that took 0.7 s of its CPU time once. A page fault waits while a range is copied.
 
+## Did the budget lengthen the stalls?
+
+Two single runs suggested it ([dense-nodes.md](../measurements/dense-nodes.md)): a crash stalled for 344 and 397 ms instead of 283, and a roll of 100,000 partitions
+for 2,720 ms instead of 1,163. **Neither is explained.** What follows comes from reading the code and from simulated clocks, not from real nodes.
+
+### The crash
+
+A scenario, not kept, had three nodes with 10,000 partitions, of which every fourth had a recent append. It killed one node, which led 3,333 groups and 833 busy ones, and
+gave each iteration of the survivors a fixed length. At 100 ms, librdkafka's retry delay, it appended to one of the last idle groups through a survivor. A simulated slice
+is 16 steps whatever they cost, so it overstates the steps that only skip a group. The scenario has no CPU time, no consumers and no client slices.
+
+| ms after the crash, with iterations of 0.02; 1; 5 ms | Before the budget (`4104775b`) | With it | With a batch of busy groups as one step (`0ad5c071`) |
+|---|---|---|---|
+| The append is acknowledged | 106; 116; 381 | 104; 116; 191 | 106; 118; 381 |
+| The last busy group has a primary | 5; 35; 165 | 10; 255; 1,435 | 5; 35; 155 |
+| The last group has one | 920; 1,180; 1,595 | 925; 1,585; 8,305 | 920; 1,450; 7,135 |
+| Sent by the survivors in 12 s, MB | 11.6; 11.8; 12.9 | 11.6; 11.7; 12.8 | 11.7; 11.4; 12.7 |
+
+All three start one view in each group and send the same bytes, so the budget has added no protocol work. On a saturated loop it does delay the failover of groups without a request, of
+busy ones by a factor of seven to nine. A request starts its own group's view change, however, and was answered no later than before. The third column ends that delay, and gives
+back the gain of the append, which sets the stall. It is removed.
+
+I had taken the 250 ms of `kMaxFailoverWait` for the floor of this case. It holds Metadata only on a connection that has not shown an idempotent producer or a consumer, and the benchmark has
+no other clients. It can still apply there: node 2 restarts just before the crash, and a producer with one record a second may not have appended on its new connection yet. The wait then lasts all
+250 ms, because it ends early only once the dead node leads nothing, which takes 920 ms. A retry delay of 100 ms on top would give the measured stalls. No count of held requests exists to confirm that.
+
+### The roll
+
+Permits by waves are not the cause. The waves, the reservations and the window apply from 128 nodes. With 30, the wait after a grant only fell from 80 to 50 ms.
+
+The budget may be. With 5 ms iterations the sweep above takes 8.3 s instead of 1.6 s, and a drain is such a sweep, with a timeout of 5 s. It moves the busy groups first, so
+its timeout would leave only idle groups to a view change. The host withheld 108 s of CPU time in that run of 130 s, which can explain either figure.
+
+### What stands in the way of the targets
+
+| Target | Obstacle | What could remove it |
+|---|---|---|
+| Crash: 250 ms | A held Metadata response takes 250 ms by itself. | End the wait once the busy partitions have moved. |
+| | An append that starts a view change took 16 to 18 iterations above, and tailing consumers start all view changes at once, in iterations of 12 to 36 ms. | Pace the view changes that only a Fetch of an idle partition asks for. |
+| Iterations of 2 ms | The work of the last table below, and all frames that one read of a peer returns | The same, and a limit on that read |
+| Roll of 100,000 partitions: 50 ms | Each group changes its view twice, although 99% are idle. Thirty dense nodes have never had a machine each. | Measure on separate machines first. |
+| 0.4 of the rate on 24 partitions; 20 KiB a replica | An append touches two objects of 8.1 KB together on each node. | Move their rarely used members out of line. |
+
 ## What remains on the loop
 
 | Work | ms |

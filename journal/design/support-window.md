@@ -33,6 +33,9 @@ could not report generations, the permit rule for a delayed retention, and the L
 Code that reads what earlier releases *stored* remains: random process IDs in the metadata, checkpoints without a lineage, and the mount check of
 a witness below format 4. The overflow marker and `kVersionLimits` remain too, because a cluster can go back through 1.5.0.
 
+Four more places named an earlier release, and are reachable without one. A `kSetFormat` entry replaces the leader epoch, which is replicated state that 1.5.0 derives in the same way.
+The first delta of every revert is cleared at the lower format. A deletion stops without a fence once every node has applied it. `user.revoke` has no argument `create_user`.
+
 ## Cost
 
 The tests reach formats 1 to 6 by a revert. Three cases of state that only an earlier release writes have lost their process test:

@@ -102,8 +102,7 @@ not 60. The host withheld 559, 4 and 90 s of CPU time in the three runs of about
 
 The first run of 1.6.0 exceeded my limit of 150 s. The second of 1.5.0 ended in an error of the suite, since fixed, when a topic had no delivery in a period.
 `48345045` above had upgrade stalls of 33 to 295 ms, but on another guest, so the budget's own gain is likely and not proven. By the same comparison
-**a crash stalls longer than before** (260 to 340 ms). I did not trace that. Failover of groups without a request now shares the jobs' sixteenth.
-From reading the code, 250 ms is a floor: Metadata waits that long, or until the dead node leads no partition, and the sweep of 10,000 groups takes 1 s.
+**a crash stalls longer than before** (260 to 340 ms). [A later trace](../design/iteration-budget.md#did-the-budget-lengthen-the-stalls) on simulated clocks did not find the cause.
 
 | 1,200 replicas, one run; ms | 1.5.0 on tmpfs | 1.6.0 on the disk | Target |
 |---|---|---|---|
