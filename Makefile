@@ -47,7 +47,7 @@ test-process: build-tests
 test-deployment: test-packages build build/helm/helm build/prometheus/prometheus
 	$(AS_ROOT) $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) tests/deployment
 
-# Streams, Connect and MirrorMaker 2 of the Kafka 4 distribution in KAFKA_HOME. It needs a JDK.
+# The consumer, Streams, Connect and MirrorMaker 2 of Kafka 4 in KAFKA_HOME. It needs a JDK.
 test-kafka: test-packages build
 	$(if $(KAFKA_HOME),,$(error set KAFKA_HOME to the directory of a Kafka 4 distribution))
 	KAFKA_HOME=$(abspath $(KAFKA_HOME)) $(PYTHON) -m pytest --numprocesses 3 tests/kafka

@@ -61,12 +61,15 @@ struct PartitionInfo {
   // The last known primary, or else another replica, because some clients reject a whole Metadata
   // response in which one partition has no leader. Empty only while every replica is offline.
   NodeId leader;
+  // A lower bound. It is 0 unless is_epoch_known.
   LeaderEpoch leader_epoch;
   // The first is the preferred primary, unless that is still to become a replica.
   std::vector<NodeId> replicas;
   std::vector<NodeId> in_sync_replicas;
   // The replicas that list_brokers omits.
   std::vector<NodeId> offline_replicas;
+  // A report of a primary has reached this node since its boot.
+  bool is_epoch_known = true;
   // leader refused connections so recently that a client may still be backing off from it.
   bool was_leader_down = false;
   // leader substitutes for a primary that is reported down and has had no successor for longer than

@@ -304,6 +304,7 @@ kafka::PartitionInfo KafkaBackend::describe_partition(GroupId group) {
     info.leader_epoch = leader->leader_epoch;
   } else {
     info.leader = info.replicas.front();
+    info.is_epoch_known = false;
   }
   info.in_sync_replicas = list_in_sync_nodes(group, *assignment);
   std::ranges::copy_if(info.replicas, std::back_inserter(info.offline_replicas),

@@ -48,9 +48,11 @@ void send_metadata(const CallPointer& call, const MetadataRequest& request) {
     return BootstrapClient{false, connection.get_remote_address().host,
                            std::string(frame.client_id), frame.correlation_id};
   });
+  const ClientSoftware software = connection.get_session().software;
   ClientState client{
       .is_polling = !connection.get_hints().may_be_unsequenced_producer() &&
                     is_polling_interval(*call, interval),
+      .is_java = software == ClientSoftware::kJava || software == ClientSoftware::kLegacyJava,
       .hint = hint,
       .stuck_partitions = connection.get_unsequenced_appends().take_stuck_partitions()};
   if (connection.get_hints().needs_single_leader(frame.version))
@@ -61,8 +63,8 @@ void send_metadata(const CallPointer& call, const MetadataRequest& request) {
     while (!response) response = builder.run_step();
     return call->send_response<MetadataRequest>(*response);
   }
-  std::string key = fmt::format("{} {} {} {} {} {} {} {}{}", frame.version, client.is_polling,
-                                client.single_leader, static_cast<int>(hint),
+  std::string key = fmt::format("{} {} {} {} {} {} {} {} {}{}", frame.version, client.is_polling,
+                                client.is_java, client.single_leader, static_cast<int>(hint),
                                 call->context.migration.get_generation(), call->has_stale_metadata,
                                 call->user_name.size(), call->user_name,
                                 to_string_view(frame.bytes).substr(frame.header_size));

@@ -12,6 +12,7 @@ namespace {
 using namespace protocol;
 
 constexpr std::size_t kPartitionsPerStep = 512;
+constexpr ApiVersion kFirstTopicIdVersion = 10;
 
 std::vector<std::int32_t> to_broker_ids(const std::vector<NodeId>& nodes) {
   std::vector<std::int32_t> ids(nodes.size());
@@ -25,6 +26,13 @@ MetadataPartition describe_partition(const Call& call, GroupId group, const Clie
   partition.leader = context.migration.get_advertised_leader(partition);
   if (client.stuck_partitions.contains(group)) partition.leader = {};
   MetadataPartition entry{.index = static_cast<std::int32_t>(group.partition)};
+  if (client.is_java && !partition.is_epoch_known) {
+    // A consumer does not read while the epoch is below that of its commit, and only this error
+    // makes it ask again. With a leader and the epoch -1, it would not check for a truncated log.
+    entry.error = kLeaderNotAvailable;
+    // Without a topic ID, it could omit the partition for its lower epoch. See add_topic.
+    if (call.frame.version < kFirstTopicIdVersion) partition.leader = {};
+  }
   entry.replicas = to_broker_ids(partition.replicas);
   entry.in_sync_replicas = to_broker_ids(partition.in_sync_replicas);
   entry.offline_replicas = to_broker_ids(partition.offline_replicas);
@@ -117,14 +125,18 @@ void MetadataBuilder::add_brokers() {
   }
 }
 
-void MetadataBuilder::add_topic(const TopicInfo& topic) {
-  if (!topic.has_unknown_partitions)
-    pending_topics_.push_back({topic.id, topic.partition_count + topic.unstored_partition_count,
-                               response_.topics.size()});
+void MetadataBuilder::add_topic(const TopicInfo& topic, Uuid requested_id) {
+  if (topic.has_unknown_partitions) {
+    // Java discards its cached partitions on this error, and keeps their leader epochs. If it also
+    // kept the topic ID, it would omit each partition for which the next node has a lower epoch.
+    response_.topics.push_back(
+        {.error = kLeaderNotAvailable, .name = topic.name, .topic_id = requested_id});
+    return;
+  }
+  pending_topics_.push_back(
+      {topic.id, topic.partition_count + topic.unstored_partition_count, response_.topics.size()});
   response_.topics.push_back(
-      {.error = topic.has_unknown_partitions ? kLeaderNotAvailable : kNoError,
-       .name = topic.name,
-       .topic_id = call_->context.make_topic_uuid(topic.id)});
+      {.name = topic.name, .topic_id = call_->context.make_topic_uuid(topic.id)});
 }
 
 void MetadataBuilder::add_named_topics(const MetadataRequest& request) {
@@ -145,7 +157,7 @@ void MetadataBuilder::add_named_topics(const MetadataRequest& request) {
       if (call.has_stale_metadata && is_retriable(error)) error = kLeaderNotAvailable;
       response_.topics.push_back({.error = error, .name = query.name, .topic_id = query.topic_id});
     } else if (described_topics.insert(access.topic->id).second) {
-      add_topic(*access.topic);
+      add_topic(*access.topic, query.topic_id);
     }
   }
 }

@@ -11,6 +11,7 @@ namespace vrlog::kafka {
 // What a Metadata response depends on besides its request and its user.
 struct ClientState {
   bool is_polling = false;
+  bool is_java = false;
   MetadataHint hint = MetadataHint::kUnchanged;
   // Unless it is NodeId{}, the node to name as the leader of every partition.
   NodeId single_leader;
@@ -39,7 +40,7 @@ class MetadataBuilder {
   };
 
   void add_brokers();
-  void add_topic(const TopicInfo& topic);
+  void add_topic(const TopicInfo& topic, protocol::Uuid requested_id = {});
   void add_named_topics(const protocol::MetadataRequest& request);
 
   CallPointer call_;

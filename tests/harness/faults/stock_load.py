@@ -30,6 +30,12 @@ class Library:
     environment: dict[str, str] = field(default_factory=dict)
 
 
+def make_java_library(classpath: str) -> Library:
+    return Library("java", ["java", "-Xmx512m", "-XX:+UseSerialGC", "-cp", classpath,
+                            "-Dorg.slf4j.simpleLogger.showDateTime=true",
+                            str(Path(__file__).with_name("StockClient.java"))])
+
+
 def list_libraries() -> list[Library]:
     """Includes the Java client if VRLOG_KAFKA_CLASSPATH names it and its dependencies."""
     command = [sys.executable, "-P", str(Path(__file__).with_name("stock_client.py"))]
@@ -38,9 +44,7 @@ def list_libraries() -> list[Library]:
         Library("librdkafka-current", command,
                 {"LD_LIBRARY_PATH": str(build_current_librdkafka())})]
     if classpath := os.environ.get("VRLOG_KAFKA_CLASSPATH"):
-        libraries.append(Library("java", ["java", "-Xmx512m", "-XX:+UseSerialGC", "-cp", classpath,
-                                          "-Dorg.slf4j.simpleLogger.showDateTime=true",
-                                          str(Path(__file__).with_name("StockClient.java"))]))
+        libraries.append(make_java_library(classpath))
     return libraries
 
 

@@ -23,6 +23,46 @@ TEST_F(Metadata, DescribesEveryPartitionOfALargeTopic) {
   }
 }
 
+// Bug 4981. Java accepts a lower leader epoch only if its previous response lacked the topic ID.
+TEST_F(Metadata, ErrorForTopicHasOnlyTheRequestedTopicId) {
+  TestClient client(*this);
+  const Uuid topic_id = client.call_broker(MetadataRequest{}).topics.at(0).topic_id;
+  backend.topics.front().has_unknown_partitions = true;
+  ++backend.generation;
+  using Queries = std::vector<MetadataRequestTopic>;
+  for (const auto& [request, expected_id] :
+       {std::pair(MetadataRequest{}, Uuid{}),
+        std::pair(MetadataRequest{.topics = Queries{{.name = kTopic}}}, Uuid{}),
+        std::pair(MetadataRequest{.topics = Queries{{.topic_id = topic_id}}}, topic_id)}) {
+    const MetadataTopic topic = client.call_broker(request).topics.at(0);
+    EXPECT_EQ(topic.error, kLeaderNotAvailable);
+    EXPECT_EQ(topic.name, kTopic);
+    EXPECT_EQ(topic.topic_id, expected_id);
+  }
+}
+
+// Bug 4981.
+TEST_F(Metadata, UnknownEpochMakesJavaRepeatItsRequest) {
+  backend.partitions[{kFirstUserTopic, 0}] = {
+      .leader = NodeId(1), .replicas = {NodeId(1)}, .is_epoch_known = false};
+  // Returns the error, the leader and the leader epoch.
+  const auto describe_partition = [&](const ApiVersionsRequest& software, ApiVersion version) {
+    TestClient client(*this);
+    client.call_broker(software);
+    const MetadataResponse response = client.call_broker(MetadataRequest{}, version);
+    const std::vector<MetadataPartition>& partitions = response.topics.at(0).partitions;
+    EXPECT_EQ(partitions.at(1).error, kNoError);
+    return std::tuple(partitions[0].error, partitions[0].leader_id, partitions[0].leader_epoch);
+  };
+  EXPECT_EQ(describe_partition({"apache-kafka-java", "2.7.2"}, 9),
+            std::tuple(kLeaderNotAvailable, -1, -1));
+  EXPECT_EQ(describe_partition({"apache-kafka-java", "3.9.0"}, 12),
+            std::tuple(kLeaderNotAvailable, 1, 0));
+  EXPECT_EQ(describe_partition({"apache-kafka-java", "4.4.0"}, 13),
+            std::tuple(kLeaderNotAvailable, 1, 0));
+  EXPECT_EQ(describe_partition({"librdkafka", "2.16.0"}, 13), std::tuple(kNoError, 1, 0));
+}
+
 TEST_F(Metadata, SharesABuildOnlyWithinItsGeneration) {
   BodyCache cache(loop, backend);
   std::size_t build_count = 0;
