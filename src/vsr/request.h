@@ -149,6 +149,12 @@ class RequestRouter {
                                           const Arrival& /*arrival*/, ReplyCallback on_reply) {
     submit_request(group, std::move(request), std::move(on_reply));
   }
+  // The same for an unordered request that blocks the later requests of its connection. Its wait
+  // for a primary counts from queue_time, or from the start of an earlier wait that has failed.
+  virtual void submit_blocking_request(GroupId group, Request request, MonotonicTime /*queue_time*/,
+                                       ReplyCallback on_reply) {
+    submit_request(group, std::move(request), std::move(on_reply));
+  }
 
   // The ordered requests that are pending for the group fail if they would have to be sent again.
   // Call it from on_reply after a state machine's refusal that they must not overtake.

@@ -58,8 +58,10 @@ void store_reply(const DeleteRecordsPartition& /*query*/, const vsr::Reply& repl
 
 void submit_query(const CallPointer& call, GroupId group, const auto& query, auto& result,
                   Task on_done) {
-  call->context.router.submit_request(
+  call->context.router.submit_blocking_request(
       group, partition::make_request(make_query(query)),
+      call->is_active() ? call->get_connection().make_arrival().backlog.start
+                        : call->context.get_coarse_time(),
       [query, &result, on_done = std::move(on_done)](const vsr::Reply& reply) mutable {
         store_reply(query, reply, result);
         on_done();

@@ -13,6 +13,8 @@ constexpr Duration kCheckInterval = 50ms;
 constexpr Duration kProbeTimeout = 250ms;
 // How long a former primary on another node may still answer, once its successor is known.
 constexpr Duration kFormerPrimaryTimeout = 250ms;
+// How long a blocking request whose timeout has passed still waits for the answer to a probe.
+constexpr Duration kMinHoldDuration = 100ms;
 constexpr std::uint32_t kImmediateProbeCount = 4;
 // That of a link with 2 Mbit/s.
 constexpr Duration kMaxByteTransferTime = 4us;
@@ -49,6 +51,19 @@ void Route::submit_request(vsr::Request&& request, const std::optional<vsr::Arri
   } else if (!std::exchange(has_waiting_requests_, true)) {
     send_waiting_requests();
   }
+}
+
+void Route::submit_blocking_request(vsr::Request&& request, MonotonicTime queue_time,
+                                    vsr::ReplyCallback&& on_reply) {
+  const std::uint32_t sequence = next_unordered_sequence_;
+  submit_request(std::move(request), std::nullopt, std::move(on_reply));
+  PendingRequest& pending = unordered_.at(sequence);
+  if (pending.node != NodeId{}) return;
+  const MonotonicTime min_deadline = context_.loop.get_monotonic_time() + kMinHoldDuration;
+  pending.deadline =
+      has_search_failed_
+          ? min_deadline
+          : std::max(min_deadline, queue_time + context_.options.request_hold_timeout);
 }
 
 void Route::cancel_resubmissions() {
@@ -322,6 +337,7 @@ void Route::handle_location(replica::PrimaryLocation location) {
   probe_deadline_ = now;
   if (location.token != replica::AdmissionToken{}) {
     failed_probe_count_ = 0;
+    has_search_failed_ = false;
     candidate_index_ = 0;
     resume_checks();
     if (location.leader_epoch >= primary_.leader_epoch) {
@@ -417,6 +433,7 @@ void Route::check_deadlines() {
     if (current->second.node != NodeId{}) {
       requeue_request(current->second);
     } else {
+      has_search_failed_ = true;
       fail_unordered_request(current->first);
     }
   }

@@ -40,6 +40,9 @@ class Route {
   // Only an unsequenced request has an arrival.
   void submit_request(vsr::Request&& request, const std::optional<vsr::Arrival>& arrival,
                       vsr::ReplyCallback&& on_reply);
+  // See vsr::RequestRouter::submit_blocking_request.
+  void submit_blocking_request(vsr::Request&& request, MonotonicTime queue_time,
+                               vsr::ReplyCallback&& on_reply);
   void cancel_resubmissions();
   // Answers every request. The callbacks must not submit to this route.
   void fail_requests();
@@ -134,6 +137,8 @@ class Route {
   bool has_waiting_requests_ = false;
   // Since the last check of deadlines, a primary has completed an ordered request or sent a token.
   bool has_primary_answered_ = false;
+  // An unordered request has timed out since a primary last sent a token.
+  bool has_search_failed_ = false;
 
   // The node whose answer to a probe is awaited, or NodeId{}.
   NodeId probed_node_;

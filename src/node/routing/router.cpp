@@ -21,6 +21,11 @@ void Router::submit_unsequenced_request(GroupId group, vsr::Request request,
   get_route(group).submit_request(std::move(request), arrival, std::move(on_reply));
 }
 
+void Router::submit_blocking_request(GroupId group, vsr::Request request, MonotonicTime queue_time,
+                                     vsr::ReplyCallback on_reply) {
+  get_route(group).submit_blocking_request(std::move(request), queue_time, std::move(on_reply));
+}
+
 void Router::remove_routes(Function<bool(GroupId)> is_deleted) {
   std::map<std::uint64_t, Route> removed;
   for (auto next = routes_.begin(); next != routes_.end();) {

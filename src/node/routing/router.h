@@ -15,6 +15,8 @@ class Router final : public vsr::RequestRouter {
   void submit_request(GroupId group, vsr::Request request, vsr::ReplyCallback on_reply) override;
   void submit_unsequenced_request(GroupId group, vsr::Request request, const vsr::Arrival& arrival,
                                   vsr::ReplyCallback on_reply) override;
+  void submit_blocking_request(GroupId group, vsr::Request request, MonotonicTime queue_time,
+                               vsr::ReplyCallback on_reply) override;
   void cancel_resubmissions(GroupId group) override {
     routes_by_group_.at(group)->cancel_resubmissions();
   }
