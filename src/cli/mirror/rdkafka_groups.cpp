@@ -33,24 +33,23 @@ Result<std::set<std::string>> list_group_ids(SourceClient& client) {
 
 Result<SourceCommits> fetch_concurrently(SourceClient& client, std::span<const std::string> groups,
                                          const std::vector<PartitionId>& ids) {
+  // librdkafka frees a request twice if it finds the coordinator after the request's timeout. So
+  // the request gets the largest one, and the caller destroys the handle when the wait ends first.
+  constexpr int kMaxRequestTimeoutMs = 3'600'000;
+  const auto options = client.create_admin_options(kMaxRequestTimeoutMs);
   const auto queue = client.create_queue();
   const auto partitions = create_partition_list(ids, RD_KAFKA_OFFSET_INVALID);
   for (const std::string& group : groups) {
     auto* request = rdkafka::rd_kafka_ListConsumerGroupOffsets_new(group.c_str(), partitions.get());
-    rdkafka::rd_kafka_ListConsumerGroupOffsets(client.get_handle(), &request, 1,
-                                               client.create_admin_options().get(), queue.get());
+    rdkafka::rd_kafka_ListConsumerGroupOffsets(client.get_handle(), &request, 1, options.get(),
+                                               queue.get());
     rdkafka::rd_kafka_ListConsumerGroupOffsets_destroy(request);
   }
-  // No request may be in flight when the handle is destroyed.
-  std::vector<Result<RdkafkaPointer<rd_kafka_event_t>>> events;
-  while (events.size() < groups.size())
-    events.push_back(client.wait_for_result(queue.get(), "OffsetFetch"));
   std::map<std::string, GroupCommits> commits;
-  for (const auto& event : events) {
-    if (!event) return tl::unexpected(event.error());
+  for (std::size_t count = 0; count < groups.size(); ++count) {
+    const auto event = TRY(client.wait_for_result(queue.get(), "OffsetFetch", kSourceTimeoutMs));
     const auto* result =
-        get_elements(rdkafka::rd_kafka_ListConsumerGroupOffsets_result_groups, event->get())
-            .front();
+        get_elements(rdkafka::rd_kafka_ListConsumerGroupOffsets_result_groups, event.get()).front();
     const std::string group = rdkafka::rd_kafka_group_result_name(result);
     const std::string subject = fmt::format("group {:?}", group);
     TRY(client.check_error(
@@ -92,7 +91,9 @@ class RdkafkaGroups final : public SourceGroups {
     SourceCommits commits;
     while (!groups.empty()) {
       const std::size_t count = std::min(groups.size(), kMaxConcurrentRequestCount);
-      commits.merge(TRY(fetch_concurrently(*TRY(get_client()), groups.first(count), ids)));
+      Result<SourceCommits> part = fetch_concurrently(*TRY(get_client()), groups.first(count), ids);
+      if (!part) client_.reset();
+      commits.merge(TRY(std::move(part)));
       groups = groups.subspan(count);
     }
     return commits;

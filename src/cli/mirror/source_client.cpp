@@ -122,10 +122,10 @@ RdkafkaPointer<rd_kafka_queue_t> SourceClient::create_queue() const {
   return own_object(rdkafka::rd_kafka_queue_new(get_handle()), rdkafka::rd_kafka_queue_destroy);
 }
 
-RdkafkaPointer<rd_kafka_AdminOptions_t> SourceClient::create_admin_options() const {
+RdkafkaPointer<rd_kafka_AdminOptions_t> SourceClient::create_admin_options(int timeout_ms) const {
   auto options = own_object(rdkafka::rd_kafka_AdminOptions_new(get_handle(), RD_KAFKA_ADMIN_OP_ANY),
                             rdkafka::rd_kafka_AdminOptions_destroy);
-  rdkafka::rd_kafka_AdminOptions_set_request_timeout(options.get(), kSourceTimeoutMs, nullptr, 0);
+  rdkafka::rd_kafka_AdminOptions_set_request_timeout(options.get(), timeout_ms, nullptr, 0);
   return options;
 }
 
@@ -141,10 +141,12 @@ Result<> SourceClient::check_error(rd_kafka_resp_err_t error, std::string_view s
 }
 
 Result<RdkafkaPointer<rd_kafka_event_t>> SourceClient::wait_for_result(rd_kafka_queue_t* queue,
-                                                                       std::string_view subject) {
-  // The request timeout of create_admin_options bounds the wait.
-  auto event = own_object(rdkafka::rd_kafka_queue_poll(queue, -1), rdkafka::rd_kafka_event_destroy);
-  TRY(check_error(rdkafka::rd_kafka_event_error(event.get()), subject));
+                                                                       std::string_view subject,
+                                                                       int timeout_ms) {
+  auto event =
+      own_object(rdkafka::rd_kafka_queue_poll(queue, timeout_ms), rdkafka::rd_kafka_event_destroy);
+  TRY(check_error(event ? rdkafka::rd_kafka_event_error(event.get()) : RD_KAFKA_RESP_ERR__TIMED_OUT,
+                  subject));
   return event;
 }
 

@@ -51,9 +51,12 @@ class SourceClient {
   RdkafkaPointer<rd_kafka_queue_t> create_queue() const;
   // Also serves the handle's error events.
   Result<> check_error(rd_kafka_resp_err_t error, std::string_view subject);
-  RdkafkaPointer<rd_kafka_AdminOptions_t> create_admin_options() const;
+  RdkafkaPointer<rd_kafka_AdminOptions_t> create_admin_options(
+      int timeout_ms = kSourceTimeoutMs) const;
+  // With timeout_ms=-1, the timeout of the request bounds the wait.
   Result<RdkafkaPointer<rd_kafka_event_t>> wait_for_result(rd_kafka_queue_t* queue,
-                                                           std::string_view subject);
+                                                           std::string_view subject,
+                                                           int timeout_ms = -1);
 
  private:
   Properties properties_;

@@ -1,16 +1,21 @@
 """A mirror exits with status 0 only if it has copied the offsets of every group."""
 
+import functools
 import threading
+import time
 
 import pytest
 from kafka.protocol.commit import GroupCoordinatorRequest, OffsetFetchRequest
 from kafka.protocol.types import Int16, Int32, Int64, String
 
+from harness.current_librdkafka import build_current_librdkafka
 from harness.faults.node_client import define_request
 from harness.mirroring import (TOPIC, get_refusal, read_commit_metadata, read_commits, read_values,
                                run_mirror, use_rdkafka_groups)
 from harness.mock_kafka import MockLog
 from harness.scenarios.restored_topics import call_until_accepted, make_topic_array
+
+COORDINATOR_NOT_AVAILABLE = 15
 
 Latin1CommitRequest = define_request(
     8, 0, {"group": String("latin-1"),
@@ -88,6 +93,30 @@ def test_librdkafka_fetches_no_commit(kafka, target):
     run_mirror(kafka, target)
     assert read_commits(target, "billing") == {0: 3}
     assert kafka.rdkafka_api_keys and OffsetFetchRequest[0].API_KEY not in kafka.rdkafka_api_keys
+
+
+@pytest.mark.bug(4001)
+@pytest.mark.parametrize("is_current_library", [False, True])
+@pytest.mark.parametrize("is_answer_delayed", [False, True])
+def test_coordinator_that_is_found_after_the_timeout_causes_no_abort(
+        kafka, target, tmp_path, monkeypatch, is_current_library, is_answer_delayed):
+    """The outage exceeds the mirror's timeout of 5 s for a request."""
+    def find_coordinator(_):
+        remaining_seconds = get_outage_end_time() - time.monotonic()
+        if is_answer_delayed:
+            time.sleep(max(remaining_seconds, 0))
+        elif remaining_seconds > 0:
+            return COORDINATOR_NOT_AVAILABLE, -1, "", -1
+        return 0, *kafka.broker
+
+    get_outage_end_time = functools.cache(lambda: time.monotonic() + 7)
+    kafka.handlers[GroupCoordinatorRequest[0]] = find_coordinator
+    # The mock describes partitions only in the versions without topic IDs.
+    kafka.has_topic_ids = False
+    if is_current_library:
+        monkeypatch.setenv("LD_LIBRARY_PATH", str(build_current_librdkafka()))
+    run_mirror(kafka, target, *use_rdkafka_groups(kafka, tmp_path), "--group=billing")
+    assert read_commits(target, "billing") == {0: 3}
 
 
 @pytest.mark.bug(538)
