@@ -7,7 +7,7 @@
 - **Cause:** Metadata omits a node that is reported down. The client then destroys that broker's handle, and sends its batches in flight again
   without counting a retry, behind those that it has sent to the new leader. The resend is a new request on a valid connection, so the check
   of [bug 204](bug-204-two-connections-order.md) admits it. By reading, a Kafka cluster that fences a broker triggers the same resend.
-- **Test:** `SilentPrimary.ResentBatchOvertakesNoLaterOne`, an expected failure.
+- **Test:** `SilentPrimary.ResentBatchOvertakesNoLaterOne`, and with the real client `test_batch_is_not_sent_again_without_retries`. Both are expected failures.
 
 ## Two attempts that failed
 

@@ -27,7 +27,8 @@ Digests do not count, so an idle node can still append one entry to its WAL.
 489 are now scenarios.
 
 - 262 and 417 are about librdkafka. Their scenarios script what that client does, as their journal files describe it, so they notice a
-  change of the server but not one of the client.
+  change of the server but not one of the client. `test_librdkafka_beside_paused_leader.py` therefore has both with librdkafka 2.16. Its former tests were races,
+  because the client connects to random brokers. Packet filters now decide its connections, and withhold the acknowledgement of a stored batch.
 - 455 did not show at first. The links healed 5 s before the restart, and view changes truncated the uncommitted entries.
 - 115 did not show at first. A handover had stored a commit point behind the fork, so the replica stopped there and kept its records.
 - 458 stopped showing when a change of primary began to count as `degraded`, and its test failed at once. It now expects the remaining symptom, `unknown`.
