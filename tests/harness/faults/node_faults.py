@@ -22,6 +22,14 @@ def wait_until_stopped(pid: int) -> None:
         time.sleep(0.001)
 
 
+def wait_until_threads_stopped(cluster: FaultCluster, node_id: int) -> None:
+    """For a paused node whose disks do not hang."""
+    for path in Path(f"/proc/{cluster.get_pid(node_id)}/task").iterdir():
+        # An io_uring worker can exit meanwhile.
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            wait_until_stopped(int(path.name))
+
+
 def send_signal(cluster: FaultCluster, node_ids: list[int], signal_number: int) -> None:
     for node_id in node_ids:
         os.kill(cluster.get_pid(node_id), signal_number)

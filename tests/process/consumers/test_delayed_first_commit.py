@@ -6,7 +6,7 @@ import pytest
 from kafka.protocol.group import SyncGroupRequest
 
 from harness.faults.node_client import make_join
-from harness.faults.node_faults import pause_nodes
+from harness.faults.node_faults import pause_nodes, wait_until_threads_stopped
 
 pytestmark = pytest.mark.bug(108)
 
@@ -24,8 +24,7 @@ def test_first_commit_of_a_connection_keeps_later_commit(start_fault_cluster, co
     member = {"generation": joined.generation_id, "member_id": joined.member_id}
     delayed_client = connect_client(cluster, paused_id)
     with pause_nodes(cluster, [paused_id]):
-        # Every thread of the node has stopped by then.
-        time.sleep(0.1)
+        wait_until_threads_stopped(cluster, paused_id)
         delayed_client.send_commit("group", {0: 28}, **member)
         time.sleep(pause_seconds)
         client.commit_offsets("group", {0: later_offset}, **member)

@@ -25,6 +25,7 @@ def test_offsets_of_live_topic_are_returned(start_fault_cluster, connect_client)
     upgrade_node(cluster, 1, VRLOG)
     client = connect_client(cluster, 1)
     with kill_nodes(cluster, [4]):
+        # The outage outlasts the last confirmation of the metadata.
         time.sleep(6)
         results = [client.fetch_committed_offset(group) for group in groups]
     assert results == [(0, 0)] * len(groups)

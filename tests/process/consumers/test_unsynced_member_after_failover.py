@@ -31,10 +31,11 @@ def test_member_without_sync_is_removed_after_failover(
         group = next(groups)
         client, other_client = connect_client(cluster, 1), connect_client(cluster, 1)
         client.commit_offsets(group, {0: 0})
-        leader_id = client.call_api(make_join(group, "", REBALANCE_TIMEOUT_MS)).member_id
+        join = client.call_api(make_join(group, "", REBALANCE_TIMEOUT_MS))
         other_client.send_request(make_join(group, "", REBALANCE_TIMEOUT_MS))
-        time.sleep(0.2)
-        join = client.call_api(make_join(group, leader_id, REBALANCE_TIMEOUT_MS))
+        heartbeat = HeartbeatRequest[1](group, join.generation_id, join.member_id)
+        wait_until(lambda: client.call_api(heartbeat).error_code, "the rebalance")
+        join = client.call_api(make_join(group, join.member_id, REBALANCE_TIMEOUT_MS))
         if len(join.members) != 2:
             return None
         member_ids = [join.member_id, *(dict(join.members).keys() - {join.member_id})]

@@ -15,12 +15,20 @@ from harness.symptoms import check_symptom
 pytestmark = pytest.mark.bug(203)
 
 LATER_BATCH = make_batch([b"later batch"])
+LATER_BATCH_COUNT = 100
 
 
 def send_later_batches(client):
     with contextlib.suppress(ConnectionError):
-        for _ in range(100):
+        for _ in range(LATER_BATCH_COUNT):
             client.send_batch(LATER_BATCH)
+
+
+def read_results(client, count):
+    """Returns early if the node closes the connection."""
+    with contextlib.suppress(ConnectionError):
+        for _ in range(count):
+            client.read_result()
 
 
 def test_stored_batches_are_prefix_after_broken_connection(start_fault_cluster, connect_client):
@@ -48,7 +56,7 @@ def test_stored_batches_are_prefix_after_broken_connection(start_fault_cluster, 
                 send_later_batches(client)
                 close_event.set()
                 time.sleep(0.02)
-            time.sleep(0.2)
+            read_results(client, 1 + 2 * LATER_BATCH_COUNT)
             values = cluster.consume_lines("events")
             with check_symptom():
                 assert values.count("later batch") <= values.count("lost batch")

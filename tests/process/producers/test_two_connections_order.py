@@ -7,7 +7,7 @@ import pytest
 
 from harness.commands import VRLOG
 from harness.faults.node_client import make_batch
-from harness.faults.node_faults import pause_nodes
+from harness.faults.node_faults import pause_nodes, wait_until_threads_stopped
 from harness.faults.produce_connection import encode_records
 from harness.scenarios.appends import append_values, check_not_overtaken
 from harness.upgrade import upgrade_node
@@ -30,7 +30,7 @@ def test_briefly_delayed_batch_is_not_overtaken(start_fault_cluster, connect_cli
     client = connect_client(cluster, forwarder_id, client_id=CLIENT_ID)
     client.append_batch(make_batch([b"initial"]))
     with pause_nodes(cluster, [forwarder_id]):
-        time.sleep(0.05)
+        wait_until_threads_stopped(cluster, forwarder_id)
         if is_connection_new:
             client = connect_client(cluster, forwarder_id, client_id=CLIENT_ID)
         client.send_batch(make_batch([b"first"]))
