@@ -82,6 +82,19 @@ its documentation warns. One request in flight avoids them.
 [The redesign](../design/order-without-idempotence.md) makes each refusal cheaper and ends those between producers of one client ID. The
 refusal of a move remains, and so does kafka-python's reversal of the batches that it retries, which Apache Kafka shows too.
 
+## Failures minutes after a drain
+
+kafka-python producers with their own client IDs and default settings failed 6 or 7 records about 295 s after a drain. That is this bug: such a producer stays with
+the drained node until `metadata_max_age_ms` has passed, and its first batch on each connection that was already open is then refused. One producer sent about 60 records a
+second to six partitions, and the drain came after 2 s. Each row is one run.
+
+| Format | Drain | `metadata_max_age_ms` | Failed records |
+|---|---|---|---|
+| 8 | Yes | 8,000 | 4, at 8.2 s |
+| 8 | Yes | 14,000 | 5, at 14.1 s |
+| 8 | No | 8,000 | 0 |
+| 6, which lacks the check | Yes | 8,000 | 0 |
+
 ## Restoring the order of the retries
 
 A retry has the bytes of the refused batch, so a server can recognize it. A Python mock refused three batches in flight of kafka-python 2.0.2, and then either stored what came, or held every

@@ -4,3 +4,4 @@
   The proof is for the epoch: each commit raises the fence's version, so a busy producer could otherwise never be fenced.
 - **Remains:** Between two transactions it fences the producer, as in Kafka. The same rule there would add librdkafka's back-off of 500 ms to every start.
 - **Tests:** `Transactions.LateInitializationAbortsNoTransaction`, `Transactions.BusyProducerDoesNotOutdateTheProofOfANewInstance`.
+  `test_late_initialization_between_transactions_fences_no_producer` is an expected failure for what remains.

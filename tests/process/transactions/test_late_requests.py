@@ -6,6 +6,10 @@ from harness.commands import wait_until
 from harness.scenarios.transaction_requests import (
     AddOffsetsRequest, EndRequest, InitRequest, call_until_success, initialize_producer,
     make_offset_commit)
+from harness.symptoms import check_symptom
+
+# INVALID_PRODUCER_EPOCH and PRODUCER_FENCED.
+FENCING_ERRORS = (47, 90)
 
 
 @pytest.mark.parametrize("is_first_attempt_applied", [
@@ -60,3 +64,18 @@ def test_late_initialization_ends_no_transaction(start_fault_cluster, connect_cl
     abandoned_client.call_api(InitRequest("billing", 60_000))
     response = client.call_api(EndRequest(*producer, True))
     assert response.error_code == 0
+
+
+@pytest.mark.bug(5974)
+@pytest.mark.known_bug(5974)
+def test_late_initialization_between_transactions_fences_no_producer(
+        start_fault_cluster, connect_client):
+    cluster = start_fault_cluster(1, 1, 1)
+    client, abandoned_client = connect_client(cluster, 1), connect_client(cluster, 1)
+    producer = initialize_producer(client, "billing")
+    call_until_success(client, AddOffsetsRequest(*producer, "group"))
+    call_until_success(client, EndRequest(*producer, True))
+    abandoned_client.call_api(InitRequest("billing", 60_000))
+    response = client.call_api(AddOffsetsRequest(*producer, "group"))
+    with check_symptom():
+        assert response.error_code not in FENCING_ERRORS
