@@ -90,9 +90,7 @@ void HostedReplica::write_entry(const format::Entry& entry) {
             .value());
     return;
   }
-  wal_sequences_.push_element(context_.store.append_entry(entry, [&] {
-    return storage::EntryBatches{type_.get_entry_batches(entry), type_.starts_segment(entry)};
-  }));
+  wal_sequences_.push_element(context_.store.append_entry(entry));
   context_.owner.watch_wal_sequence(group_, wal_sequences_.back());
 }
 
