@@ -8,6 +8,7 @@ import tarfile
 import tempfile
 from pathlib import Path
 
+from harness.clients.transactions import create_transactional_producer, write_transaction
 from harness.cluster import destroy_cluster
 from harness.commands import VRLOG, run_command, wait_until
 from harness.faults.cluster import FaultCluster
@@ -25,6 +26,7 @@ CLUSTER_SIZE = 3
 # They fill more than one interval of a segment's index.
 LINES = [f"{index:0100}" for index in range(3000)]
 CONSUMED_COUNT = 5
+TABLE_VALUES = ["kept", "replacement", "last"]
 # A directory records its node's addresses, so the node always gets the same ones.
 BASE_PORT = 18900
 SETTINGS = {"shard_count": 1, "wal_size": "4MiB", "consumer_group_partition_count": 1}
@@ -53,6 +55,28 @@ def consume_in_group(cluster, count):
                        "-X", "auto.offset.reset=earliest", "lines").stdout.split()
 
 
+def fill_format_8_topics(cluster):
+    """Stores a compacted topic, and a committed, an aborted and an open transaction."""
+    cluster.create_topic("table", 1, len(cluster.node_ids),
+                         config={"cleanup.policy": "compact", "max.compaction.lag.ms": 1})
+    for lines in (["a:replaced", "b:kept"], ["a:replacement"], ["c:last"]):
+        cluster.produce_lines("table", lines, "--key-separator=:")
+    wait_until(lambda: cluster.consume_lines("table") == TABLE_VALUES, "compaction")
+    cluster.create_topic("ledger", 1, len(cluster.node_ids), config={"retention.ms": -1})
+    producer = create_transactional_producer(cluster.bootstrap, "writer")
+    for value, is_committed in (("committed", True), ("aborted", False), ("open", None)):
+        write_transaction(producer, "ledger", [value], is_committed)
+
+
+def check_format_8_topics(cluster):
+    assert cluster.consume_lines("table") == TABLE_VALUES
+    assert cluster.consume_lines("ledger") == ["committed"]
+    # The successor aborts the open transaction.
+    producer = create_transactional_producer(cluster.bootstrap, "writer")
+    write_transaction(producer, "ledger", ["successor"])
+    wait_until(lambda: cluster.consume_lines("ledger") == ["committed", "successor"], "the commit")
+
+
 def fill_cluster(cluster, version):
     """Uses every stored feature of version, and leaves both checkpoints and WAL entries."""
     # A release can add two formats, and a new cluster starts at the higher one.
@@ -62,6 +86,7 @@ def fill_cluster(cluster, version):
     cluster.run_admin("user", "set", "reader", "--password-file=/dev/stdin", input_text="password")
     if version >= 8:
         cluster.run_admin("cluster", "alter", "--config=acl.restrict.anonymous=false")
+        fill_format_8_topics(cluster)
     cluster.run_admin("user", "grant", "reader", "read", "--prefix=lines")
     cluster.produce_lines("lines", LINES[:-2])
     cluster.produce_lines("lines", LINES[-2:-1])
@@ -79,6 +104,8 @@ def check_cluster(cluster, version):
     assert consume_in_group(cluster, 1) == [LINES[CONSUMED_COUNT]]
     assert cluster.query_admin("user", "list")["users"][0]["grants"][0]["right"] == "read"
     assert cluster.query_admin("upgrade", "status")["format_floor"] == version
+    if version >= 8:
+        check_format_8_topics(cluster)
 
 
 @contextlib.contextmanager

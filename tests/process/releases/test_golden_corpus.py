@@ -9,7 +9,7 @@ from harness.commands import VRLOG, run_command
 from harness.releases.golden_corpus import (CLUSTER_SIZE, FIRST_RELEASES, LATER_RELEASES, SETTINGS,
                                             check_cluster, fill_cluster, get_cluster_archive,
                                             get_golden_path, start_golden_cluster)
-from harness.releases.release_binaries import PREVIOUS_RELEASE, get_newest_format
+from harness.releases.release_binaries import PREVIOUS_FORMAT, PREVIOUS_RELEASE, get_newest_format
 from harness.scenarios.restores import confirm_until_recovered
 
 for_each_released_format = pytest.mark.parametrize("version", sorted(FIRST_RELEASES))
@@ -29,7 +29,7 @@ def test_released_schemas_are_unchanged(version):
 def test_every_type_has_equal_bytes_and_values_in_all_builds(version):
     samples = get_golden_path(version, "samples.txt").read_text()
     outputs = set()
-    for binary in (VRLOG, PREVIOUS_RELEASE):
+    for binary in (VRLOG, PREVIOUS_RELEASE) if version <= PREVIOUS_FORMAT else (VRLOG,):
         assert run_command(binary, "format", "samples", version).stdout == samples, binary
         outputs.add(run_command(binary, "format", "decode", version, input_text=samples).stdout)
     assert [output.count("\n") for output in outputs] == [samples.count("\n")]
@@ -73,7 +73,7 @@ def test_this_build_serves_the_cluster_of_each_other_release(tmp_path, release_v
         check_and_finalize(cluster, version)
 
 
-@for_each_released_format
+@pytest.mark.parametrize("version", range(1, PREVIOUS_FORMAT + 1))
 def test_previous_release_serves_a_directory_of_this_build(start_cluster, version):
     cluster = start_cluster(1, "--binary", PREVIOUS_RELEASE, **SETTINGS)
     cluster.run_dev("roll", "--binary", VRLOG)
