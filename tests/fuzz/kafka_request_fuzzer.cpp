@@ -65,6 +65,42 @@ void send_generated_request(TestClient& client, std::size_t type_index, ValueSou
   });
 }
 
+// Sends a well-formed request of a transactional producer, since generated requests rarely agree
+// on its ID and epoch.
+void send_transaction_request(TestClient& client, ValueSource& source) {
+  const std::uint8_t choice = source.take_byte();
+  const std::int32_t index = choice / 8 % 2;
+  const TransactionRequest producer{"other", 0, static_cast<std::int16_t>(choice / 64)};
+  switch (choice % 8) {
+    case 0:
+      client.send_request(InitProducerIdRequest{producer.transactional_id, 5000});
+      return;
+    case 1:
+      client.send_request(AddPartitionsToTxnRequest{producer, {{kTopic, {index}}}});
+      return;
+    case 2:
+      client.send_request(AddOffsetsToTxnRequest{producer, kTopic});
+      return;
+    case 3: {
+      TxnOffsetCommitRequest request{producer, kTopic};
+      request.topics = {{kTopic, {{.offset = choice}}}};
+      client.send_request(request);
+      return;
+    }
+    case 4:
+      client.send_request(EndTxnRequest{producer, index == 0});
+      return;
+    default:
+      ProduceRequest request = make_produce(index, "value",
+                                            {.producer_id = producer.producer_id,
+                                             .producer_epoch = producer.producer_epoch,
+                                             .base_sequence = choice / 16 % 4,
+                                             .attributes = storage::kTransactionalBit});
+      request.transactional_id = producer.transactional_id;
+      client.send_request(request);
+  }
+}
+
 std::string find_member_id(TestBroker& broker, std::size_t index) {
   if (broker.options.requires_authentication) return {};
   const auto members =
@@ -74,7 +110,7 @@ std::string find_member_id(TestBroker& broker, std::size_t index) {
 
 void run_action(TestBroker& broker, TestClient& client, ValueSource& source) {
   constexpr std::size_t kRequestCount = boost::mp11::mp_size<Requests>::value;
-  switch (const std::uint8_t action = source.take_byte() % (kRequestCount + 6)) {
+  switch (const std::uint8_t action = source.take_byte() % (kRequestCount + 16)) {
     case kRequestCount:
       return client.stream->write_bytes(source.take_bytes(source.take_byte()));
     case kRequestCount + 1:
@@ -90,6 +126,7 @@ void run_action(TestBroker& broker, TestClient& client, ValueSource& source) {
       source.member_id = find_member_id(broker, source.take_byte());
       return;
     default:
+      if (action > kRequestCount) return send_transaction_request(client, source);
       return send_generated_request(client, action, source);
   }
 }
@@ -97,8 +134,13 @@ void run_action(TestBroker& broker, TestClient& client, ValueSource& source) {
 // Three clients send raw bytes and generated requests. Once they have left, nothing may remain.
 void run_input(Bytes input) {
   ValueSource source(input);
-  const std::uint8_t mode = source.take_byte() % 8;
+  const std::uint8_t setup = source.take_byte();
+  const int mode = setup % 8;
   TestBroker broker({.requires_authentication = mode == 1 || mode == 2});
+  // Transactions need the newest format, and a known first producer ID.
+  if (setup / 8 % 4 != 3)
+    broker.backend.format_version = broker.router.format_version = format::kSupportedVersions.max;
+  broker.backend.next_producer_id = 0;
   broker.backend.creates_topics = mode == 2 || mode == 3;
   if (mode == 4) broker.backend.topics.front().compression = partition::Compression::kLz4;
   std::deque<TestClient> clients;
