@@ -22,6 +22,8 @@ struct Change {
 
 void PrintTo(const Change& change, std::ostream* stream) { *stream << change.call.operation; }
 
+Call make_promotion() { return {"topic.promote", R"({"name":"events","force":true})"}; }
+
 std::vector<Change> list_changes() {
   const std::string events = R"({"name":"events"})";
   const std::string node = R"({"node_id":4})";
@@ -53,7 +55,7 @@ std::vector<Change> list_changes() {
        {"topic.delete", R"({"name":"@deleted:events:16","purge":true})"},
        {{"topic.delete", events}}},
       {{"topic.demote", events}, alter},
-      {{"topic.promote", events}, alter, {{"topic.demote", events}}},
+      {make_promotion(), alter, {{"topic.demote", events}}},
       {{"partition.move", R"({"topic":"events","partition":0,"nodes":[4,3,2]})"},
        {"partition.move", R"({"topic":"events","partition":0,"nodes":[4,2,1]})"}},
       {pin, unpin, {}, get_first_version(Feature::kAutoBalance)},
@@ -209,20 +211,19 @@ std::vector<Change> list_processes() {
   const std::string events = R"({"name":"events"})";
   const std::string node = R"({"node_id":4})";
   const std::string rack = R"({"rack":"rack-3"})";
-  return {
-      make_change({"node.drain", node}, {"rack.undrain", rack}),
-      make_change({"rack.drain", rack}, {"node.undrain", node}),
-      make_change({"node.decommission", node}, {"rack.undrain", rack}),
-      make_change({"rack.decommission", rack}, {"node.undrain", node}),
-      make_change({"topic.demote", events}, {"topic.promote", events}),
-      make_change({"topic.promote", events}, {"topic.demote", events}, {{"topic.demote", events}}),
-      make_change({"partition.move", R"({"topic":"events","partition":0,"nodes":[4,3,2]})"},
-                  {"partition.move", R"({"topic":"events","partition":0,"nodes":[4,2,1]})"}),
-      make_change({"cluster.set_control_nodes", R"({"control_nodes":[1,2,4]})"},
-                  {"cluster.set_control_nodes", R"({"control_nodes":[1,2,3]})"}),
-      make_change({"upgrade.finalize", R"({"format_version":6})"},
-                  {"upgrade.revert", R"({"format_version":5})"}),
-      make_change({"upgrade.revert", R"({"format_version":4})"}, {"upgrade.finalize"})};
+  return {make_change({"node.drain", node}, {"rack.undrain", rack}),
+          make_change({"rack.drain", rack}, {"node.undrain", node}),
+          make_change({"node.decommission", node}, {"rack.undrain", rack}),
+          make_change({"rack.decommission", rack}, {"node.undrain", node}),
+          make_change({"topic.demote", events}, make_promotion()),
+          make_change(make_promotion(), {"topic.demote", events}, {{"topic.demote", events}}),
+          make_change({"partition.move", R"({"topic":"events","partition":0,"nodes":[4,3,2]})"},
+                      {"partition.move", R"({"topic":"events","partition":0,"nodes":[4,2,1]})"}),
+          make_change({"cluster.set_control_nodes", R"({"control_nodes":[1,2,4]})"},
+                      {"cluster.set_control_nodes", R"({"control_nodes":[1,2,3]})"}),
+          make_change({"upgrade.finalize", R"({"format_version":6})"},
+                      {"upgrade.revert", R"({"format_version":5})"}),
+          make_change({"upgrade.revert", R"({"format_version":4})"}, {"upgrade.finalize"})};
 }
 
 INSTANTIATE_TEST_SUITE_P(, EndedProcess, testing::ValuesIn(list_processes()), get_test_name);

@@ -116,13 +116,6 @@ class LinuxDisk final : public Disk {
     return check_status(status, "exchange", second);
   }
 
-  Result<> link_path(const std::string& from, const std::string& to) override {
-    const int status = ::link(from.c_str(), to.c_str());
-    if (status != 0 && (errno == EPERM || errno == EOPNOTSUPP || errno == ENOSYS || errno == EXDEV))
-      return make_error(ErrorCode::kUnavailable, "path={} cannot be a hard link", to);
-    return check_status(status, "link", to);
-  }
-
   Result<> remove_path(const std::string& path) override { return remove_path_gradually(path); }
 
   Result<> create_directory(const std::string& path) override {
@@ -250,6 +243,14 @@ Result<std::uint64_t> LinuxFile::find_first_hole() {
   const off_t position = ::lseek(descriptor_.get(), 0, SEEK_HOLE);
   if (position < 0) return make_system_error("find a hole in", path_);
   return position;
+}
+
+Result<std::uint64_t> LinuxFile::measure_deallocated_prefix() {
+  const off_t position = ::lseek(descriptor_.get(), 0, SEEK_DATA);
+  if (position >= 0) return position;
+  // ENXIO means that the file has no data.
+  if (errno == ENXIO) return get_size();
+  return make_system_error("find data in", path_);
 }
 
 Result<FileIdentity> LinuxFile::get_identity() {
