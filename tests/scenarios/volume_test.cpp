@@ -1,5 +1,6 @@
 // Nodes with several data directories, of which one fails, is absent or is old.
 #include "history_fixture.h"
+#include "known_bug.h"
 #include "storage/data_directory.h"
 #include "storage/files.h"
 #include "storage/move_marker.h"
@@ -292,6 +293,31 @@ TEST_F(Volumes, FinalizeWaitsForAStandby) {
   expect_records("first0");
 }
 
+// The disk returns during each refill, so its member stays, and the learner has no record of its
+// own.
+TEST_F(Volumes, RepeatedReturnsLeaveNoArchive) {
+  const std::string member_path = find_directory();
+  for (int return_count = 0; return_count < 2; ++return_count) {
+    node.kill_process();
+    inject_errors(member_path);
+    start_nodes({1});
+    const Duration deadline = world.get_elapsed_time() + 60s;
+    for (Json learner; learner.is_null() || learner.at("head_op") == 0; world.run_for(50us)) {
+      ASSERT_LT(world.get_elapsed_time(), deadline);
+      learner = cluster.find_replica(1);
+    }
+    for (const int index : {2, 3}) cluster.set_partitioned(1, index, true);
+    world.run_for(1s);
+    cluster.stop_node(1);
+    node.machine.set_disk_hook(nullptr);
+    world.get_fabric().heal_partitions();
+    start_nodes({1});
+    expect_records("first0");
+  }
+  const std::vector<std::string> archive_paths = find_paths(1, ".fork-");
+  expect_known_bug(529, [&] { EXPECT_THAT(archive_paths, testing::IsEmpty()); });
+}
+
 TEST_F(Volumes, UndetectedRollbackOfOneFormsNoMajority) {
   const std::string path = find_directory();
   const environment::DiskImage image = files.capture_image();
@@ -559,6 +585,32 @@ TEST_F(Volumes, MoveMarkerOfAnEarlierViewIsVoid) {
   start_nodes({1});
   EXPECT_FALSE(cluster.find_replica(1).is_null());
   EXPECT_THAT(find_paths(1, "/moved-"), testing::IsEmpty());
+}
+
+// Bug 1953. The backup has the copy from before the move, which serves while the target is absent.
+TEST_F(LostVolume, ReturningTargetOfAMoveDoesNotReplaceANewerRestoredSource) {
+  const std::string source = find_directory();
+  const environment::DiskImage image = files.capture_image();
+  files.limit_reported_space(source, 64 << 20);
+  world.run_for(20s);
+  ASSERT_NE(find_directory(), source);
+  files.limit_reported_space(source, UINT64_MAX);
+  for (int boot_count = 0; boot_count < 2; ++boot_count) {
+    node.machine.power_off();
+    start_nodes({1});
+    expect_records("first0");
+  }
+  node.machine.power_off();
+  files.restore_directory(image, source, RestoreLevel::kFile);
+  inject_errors(get_other_directory(source));
+  start_nodes({1});
+  expect_records("first0");
+  append_without_node_3();
+  node.machine.power_off();
+  node.machine.set_disk_hook(nullptr);
+  start_nodes({1});
+  expect_wait_for_node_2();
+  EXPECT_EQ(find_directory(), source);
 }
 
 TEST_F(LostVolume, SoleMemberMoves) {

@@ -106,9 +106,7 @@ void HostedReplica::apply_entries() {
     if (entry == nullptr) break;
     if (entry->kind == format::EntryKind::kViewStart) ++leader_epoch_;
     lineage_.add_entry(*entry);
-    const Result<> applied =
-        type_.apply_entry(*machine_, *entry, context_.store.take_batch_file(*entry));
-    if (!applied) {
+    if (const Result<> applied = machine_->apply_entry(*entry); !applied) {
       report_fatal_error(applied.error());
       return;
     }
