@@ -82,7 +82,9 @@ ranges that are 97% resident, which adds almost no memory. For 10,000 replicas t
 ## Did the budget lengthen the stalls?
 
 Two single runs suggested it ([dense-nodes.md](../measurements/dense-nodes.md)): a crash stalled for 344 and 397 ms instead of 283, and a roll of 100,000 partitions
-for 2,720 ms instead of 1,163. **Neither is explained.** What follows comes from reading the code and from simulated clocks, not from real nodes.
+for 2,720 ms instead of 1,163. Three later runs of `dense-roll` on `1bf0d3ff` had crash stalls of 266, 389 and 279 ms, against 260 to 340 ms
+before the budget on another guest. They show no regression of the median, and all miss 250 ms. No run has compared both builds on one machine, and the roll was not repeated.
+What follows comes from reading the code and from simulated clocks.
 
 ### The crash
 
@@ -103,7 +105,7 @@ back the gain of the append, which sets the stall. It is removed.
 
 I had taken the 250 ms of `kMaxFailoverWait` for the floor of this case. It holds Metadata only on a connection that has not shown an idempotent producer or a consumer, and the benchmark has
 no other clients. It can still apply there: node 2 restarts just before the crash, and a producer with one record a second may not have appended on its new connection yet. The wait then lasts all
-250 ms, because it ends early only once the dead node leads nothing, which takes 920 ms. A retry delay of 100 ms on top would give the measured stalls. No count of held requests exists to confirm that.
+250 ms, because it ends early only once the dead node leads nothing, which takes 920 ms. That fits the stalls of 260 to 283 ms, and one more retry delay would fit those of 340 to 397 ms. No count of held requests exists to confirm that.
 
 ### The roll
 
