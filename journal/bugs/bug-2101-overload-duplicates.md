@@ -20,3 +20,4 @@
   refuses waiting requests in an overload.
 - **Test:** `SlowPrimary.*` and `Router.RequestWaitsOnlyTheHoldTimeoutForASilentPrimary`.
 - **Measured** once, with an unoptimized build on a busy machine: the same load gave no duplicate and no failure in 539,911 records, and took 44 s.
+- **Remains:** On saturated disks, an append can reach its own timeout ([bug 2102](bug-2102-backups-starve-primaries.md)).

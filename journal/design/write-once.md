@@ -16,6 +16,9 @@ They saved 47% of the device's bytes: 356 for a record instead of 667. Against t
 | A leak | A file with abandoned entries kept its space while its shard was idle. |
 | No real power cut | Only simulated ones had tested the recovery. |
 
+**The design is worth another attempt for volumes that are limited by bandwidth.** On disks limited to 125 MiB/s, the 2.7 GB of [bug 2102](../bugs/bug-2102-backups-starve-primaries.md)'s load
+took 28, 25 and 25 s with batch files, and 46, 43 and 43 s without them. The machine was busy.
+
 The first four rows of the [measurements](#measurements) do not depend on batch files, and their changes stay. So does a fix that the simulator found
 beside them: publishing a range file syncs the directories above it (`CompactionOfCarriedRecords.FirstRangeFileSurvivesAPowerLoss`).
 The simulator has its earlier transfer rates and its earlier share of old formats again. The rest of this page describes the removed design.
@@ -65,7 +68,7 @@ The runs are short, the rounds differ by up to 30%, and the host was busy in the
 | Through the page cache | 3.07 (2.76-3.97) | 1.37 |
 
 - Batch files take 356 device bytes for a record instead of 667. **Their gain in rate is within the spread on this disk.** Three more pairs gave 3.85, 4.51 and 2.02 against 3.85, 3.70 and 2.19.
-  Those were meant to limit the bandwidth with `io.max`, which had no effect, so the gain on a volume that is limited by bandwidth is not measured.
+  Those were meant to limit the bandwidth with `io.max`, which had no effect, so only the runs in the [decision](#decision) show the gain on a volume that is limited by bandwidth.
 - At a million records a second in requests of 2,000, p50 was 3.7 (3.1-3.9) ms against 3.5 (3.0-4.6), with 1.1 against 1.3 cores.
 - The restart of 3 s read 320 MiB for each node. References are since limited to 160 MiB; the [decision](#decision) has the rate and the restart with that limit.
 - The segments are about 4% larger at this load's entries of 150 KB (computed).
