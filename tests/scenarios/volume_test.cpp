@@ -613,6 +613,33 @@ TEST_F(LostVolume, ReturningTargetOfAMoveDoesNotReplaceANewerRestoredSource) {
   EXPECT_EQ(find_directory(), source);
 }
 
+// Bug 1990. A restored sole member raises its view at each replica timeout, and starts none.
+TEST_F(Volumes, RestoredSourceThatStartedNoViewDoesNotReplaceTheTargetOfAMove) {
+  cluster.poll_admin(1, "topic.alter", {{"name", "events"}, {"replicas", 1}, {"force", true}},
+                     Json::object());
+  cluster.poll_admin(1, "partition.move", {{"topic", "events"}, {"partition", 0}, {"nodes", {1}}});
+  const std::string source = find_directory();
+  const std::string target = get_other_directory(source);
+  const environment::DiskImage image = files.capture_image();
+  files.limit_reported_space(source, 64 << 20);
+  world.run_for(20s);
+  ASSERT_EQ(find_directory(), target);
+  files.limit_reported_space(source, UINT64_MAX);
+  append_records("moved", 1);
+  node.kill_process();
+  files.restore_directory(image, source, RestoreLevel::kFile);
+  inject_errors(target);
+  start_nodes({1});
+  supervise_node_1(60s);
+  ASSERT_NE(cluster.find_replica(1).at("role"), "primary");
+  node.kill_process();
+  node.machine.set_disk_hook(nullptr);
+  start_nodes({1});
+  supervise_node_1(8s);
+  ASSERT_EQ(find_directory(), target);
+  EXPECT_EQ(read_replica(1), "first0 moved0");
+}
+
 TEST_F(LostVolume, SoleMemberMoves) {
   cluster.poll_admin(1, "topic.alter", {{"name", "events"}, {"replicas", 1}, {"force", true}},
                      Json::object());
