@@ -40,12 +40,18 @@ auto get_progress(const Candidate& candidate) {
   return std::tuple(state.membership.epoch, state.view, state.log_view, head);
 }
 
-// A restored copy that is ahead has run while the other was absent, which lacks its promises.
+// It omits the view, which a replica also raises while it waits and can start none.
+auto get_log_progress(const Candidate& candidate) {
+  const auto [epoch, view, log_view, head] = get_progress(candidate);
+  return std::tuple(epoch, log_view, head);
+}
+
+// A restored copy that is ahead has served while the other was absent, which lacks its promises.
 bool is_ahead_of_a_copy(const Candidate& restored, const std::vector<Candidate>& candidates) {
   return std::ranges::any_of(candidates, [&](const Candidate& other) {
     return other.replica->state &&
            other.replica->state->identity == restored.replica->state->identity &&
-           get_progress(other) < get_progress(restored);
+           get_log_progress(other) < get_log_progress(restored);
   });
 }
 
