@@ -15,6 +15,7 @@ from harness.mirroring import (TOPIC, Follower, assert_refuses_producers, get_re
                                read_values, run_mirror)
 from harness.mock_kafka import MockLog
 from harness.releases.release_binaries import PREVIOUS_FORMAT, PREVIOUS_RELEASE
+from harness.symptoms import check_symptom
 
 pytestmark = pytest.mark.bug(1203)
 
@@ -72,6 +73,16 @@ def test_failed_run_keeps_the_comparison_of_another_topic(kafka, log, target):
     command = make_mirror_command(kafka, target)
     run_command(*command[:-1], "other", "--timeout=2s", expected_status=1)
     target.run_admin("topic", "promote", TOPIC)
+
+
+@pytest.mark.known_bug(5990)
+def test_pattern_keeps_the_comparison_of_a_topic_from_another_source(kafka, log, source, target):
+    run_mirror(kafka, target)
+    source.create_topic("events-west", 1, 1)
+    run_command(*make_mirror_command(source, target)[:-1], "ev*")
+    result = target.run_admin("topic", "promote", TOPIC, expected_status=None)
+    with check_symptom():
+        assert result.returncode == 0, result.stderr
 
 
 @pytest.mark.bug(1942)
