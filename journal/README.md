@@ -25,6 +25,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [fleet-run](measurements/fleet-run.md): what went wrong on the way to 600 servers.
 - [baseline](measurements/baseline.md): figures of the first complete build.
 - [test-review-1.6](measurements/test-review-1.6.md): whether the tests that 1.6.0 changed are as strict as before.
+- [crossings-1.6](measurements/crossings-1.6.md): what covers each pair of features and events, and the finds.
 - [load-generator](design/load-generator.md): checking every record at full speed.
 - [dense-nodes](measurements/dense-nodes.md): idle cost and rolls of nodes with thousands of replicas.
 
