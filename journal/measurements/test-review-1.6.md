@@ -83,3 +83,32 @@ invariant of the simulator was relaxed. All 98 mutation patches still apply. Fil
 | An old retry of a wholly compacted batch | The argument holds. `Compaction.FindsTheOriginalOfAnOldRetryAmongItsRemainingRecords` asserts the retriable error. |
 | The rest of 5974 | **Not a limit by the rule.** It has no test, and a fix exists that costs 500 ms at each start. It loses nothing. |
 | 507 | **Not shown to be a limit.** No test shows the stall, and its cause was never traced. It loses nothing. |
+
+## Changes since `1a5571ee`
+
+A third model that wrote none of them read each changed or deleted test up to `9d9e60d6`, except those of the removed batch files. It did not read new
+test files, nor the soak's new workloads. "Before the fix" is the build of `1a5571ee`. A verdict rests on reading unless it names a run.
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| 4981, `test_leader_epoch_after_cold_start.py` | **Narrower; partly restored** | The old test asked without a software name, and still fails, 3 of 3 runs: such a client gets the epoch 0, as the manual says. The bug was about Java 4, which the new test did not ask as. It now asks as 2.7 and as 4.4, and requires an error or a higher epoch. It passed 3 of 3 runs, and each half fails before the fix. Only `make test-kafka` runs the real client. |
+| 4980, `test_pipelined_lookups_on_failed_link.py` | **Weaker; partly restored** | The old test still fails, 3 of 3 runs, with 5.8 s against 3 s. Its first lookup waits 4.2 s until the link's failure is noticed, and then for the timeout; each later one takes 100 ms. The new test let that first lookup end before it sent the others. A new case pipelines them behind it. It passed 3 of 3 runs, and takes 12.4 s against 6 s before the fix. Only the client's timeout bounds the first lookup. The checks of the errors, of six partitions and of the recovery are stricter. |
+| 262 with librdkafka | Stricter in kind, **narrower in symptom** | It is a strict expected failure instead of a race, with the real client again. It shows the duplicate. The test at `f27beb82` showed the reordering, which this one does not provoke. |
+| 417 with librdkafka | Stricter | The wait is the same 8 s, and the expected failure is strict. It runs 2.16 instead of Debian's release. |
+| `test_golden_corpus.py` | As strict | 1.5.0 still runs at formats 1 to 7, and cannot run at 8. The directory of format 8 gains a compacted topic and three transactions. |
+| `force` in the promotions of `change_outcome_test.cpp`, `mirror_target_test.cpp`, `test_topic_state.py` and `test_promotion_with_lag.py` | Replaced with reason | A promotion after a `demote` is now refused (1942). Two tests assert that, and the changelog has the upgrade step. |
+| 4940 as a plain test | Stricter | The assertion and its 10 s are unchanged. |
+| Waits for a state instead of sleeps, in four client tests | As strict or stricter | The assertions are unchanged. That of 203 now reads every response first. |
+| `test_damaged_disks.py`, `test_mirror_copy.py`, `full_disk_test.cpp`, `late_revert_blocker_test.cpp` | As strict | Set-up moved or was reordered. The first also requires a single segment again. |
+| `test_soak.py` | As strict | The old run remains with `has_features=False`. The bound on disk use omits the segments of the new topics. |
+| The deleted WAL copy of 120,000 bytes, the simulator's 128 KiB copies, and the alignment of blocks | Allowed | Those features were removed. |
+| The two changed mutation patches | As strict | They make the same defect in moved code. |
+
+Against `f27beb82`:
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| 252: the delay of the close after a refusal | Stricter | `StoredBatchOfARefusedRequestIsAcknowledgedWellBeforeTheClose` counts the same 40 ms from the response instead of the request, at formats 7 and 8. A lone refused batch now gets only the close, whose delay `EachOldConnectionOfAPoolCostsOneAttempt` checks. |
+| 252: the answer to a successor | **Slightly weaker** | `ClientThatSendsWithoutWaitingGetsItsErrorsBeforeTheClose` requires both errors and the stored records without a retry. It does not check the 40 ms in this case. `EXPECT_FALSE(connection.wait_until_closed(...))` before its last read would. No test checks the delay on real sockets. |
+| 306: the certificate | Replaced with reason | The expected failure required that issuing a new key withdraws the old one. That still does not happen: it takes `cert revoke`, as the manual says. The new test checks an earlier certificate of the revoked key, and that the node still serves a new one, so a crash cannot pass as a refusal. |
+| `tests/conftest.py` | Stricter | `is_race` is gone, so every known bug must show in every run. A skip still fails. The fixtures only moved, and now wait for an idle cluster. |

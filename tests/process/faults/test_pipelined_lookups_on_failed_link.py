@@ -19,10 +19,10 @@ def make_lookup(partition):
 
 
 @pytest.mark.bug(4980)
-@pytest.mark.parametrize("partition_count, is_pipelined", [
-    (1, True), (REQUEST_COUNT, True), (1, False)])
+@pytest.mark.parametrize("partition_count, is_pipelined, is_failure_detected", [
+    (1, True, False), (1, True, True), (REQUEST_COUNT, True, True), (1, False, True)])
 def test_lookups_share_one_timeout(start_fault_cluster, connect_client, partition_count,
-                                   is_pipelined):
+                                   is_pipelined, is_failure_detected):
     def read_error():
         return client.read_response().topics[0][1][0][1]
 
@@ -41,13 +41,21 @@ def test_lookups_share_one_timeout(start_fault_cluster, connect_client, partitio
 
     with drop_packets(cluster, add_reverse_links([(2, 3)])):
         # A forwarded lookup is held at least until node 3 has noticed the failure.
-        assert look_up_offset(other_request) == NOT_LEADER_OR_FOLLOWER
-        start_time = time.monotonic()
+        if is_failure_detected:
+            assert look_up_offset(other_request) == NOT_LEADER_OR_FOLLOWER
+        else:
+            client.send_request(other_request)
         if is_pipelined:
             for request in requests:
                 client.send_request(request)
+        if not is_failure_detected:
+            assert read_error() == NOT_LEADER_OR_FOLLOWER
+        start_time = time.monotonic()
         errors = [read_error() if is_pipelined else look_up_offset(request) for request in requests]
         duration = time.monotonic() - start_time
     assert errors == [NOT_LEADER_OR_FOLLOWER] * REQUEST_COUNT
-    assert HOLD_SECONDS / 2 < duration < HOLD_SECONDS * REQUEST_COUNT / 2
+    assert duration < HOLD_SECONDS * REQUEST_COUNT / 2
+    # Otherwise their timeout has expired behind the first lookup.
+    if is_failure_detected:
+        assert duration > HOLD_SECONDS / 2
     wait_until(lambda: not any(map(look_up_offset, requests)), "lookups on the restored link")
