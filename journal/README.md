@@ -1,6 +1,7 @@
 # Journal
 
 Each entry records a decision or a measurement as of its time. [docs/](../README.md#documentation) describes the current product.
+An *independent test* is a test by a model that had not written the code.
 
 | Directory | Content |
 |---|---|

@@ -1,6 +1,6 @@
 # Bug 101: a change that was answered with "nothing changed" takes effect
 
-- **Found by** the `control` tester.
+- **Found by** an independent test.
 - **Symptom:** With both control backups paused, `topic.alter` got `unavailable`. It committed when they resumed, and its
   retention deleted all records.
 - **Cause:** `AdminClient` repeated an idempotent operation after a timeout, and reported the error of the last attempt.

@@ -1,6 +1,6 @@
 # Bug 103: a lagging node uses the offsets of a recreated topic's predecessor
 
-- **Found by** the `groups` tester.
+- **Found by** an independent test.
 - **Symptom:** After a pause of 0.3 s, a node returned the offset of the deleted topic, and acknowledged a commit that was absent
   afterwards.
 - **Cause:** A node waited for current metadata only if a name was unknown. It resolved a reused name to the old ID, which the
@@ -11,7 +11,7 @@
   beside a primary that has. Two other designs were rejected by reasoning. A barrier before each commit would make commits need a
   control quorum. Omitting the offsets of deleted topics would hide them just after an undelete. No format changes: a node of
   release 1.4.0 takes the marker for an unknown topic, and catches up.
-- **Second fix:** The `handover` tester showed that a group without old offsets had no marker, so the node denied the new topic's
+- **Second fix:** An independent test showed that a group without old offsets had no marker, so the node denied the new topic's
   offset, and that OffsetDelete accepted the old ID. Without current metadata, any offset of an unknown live topic now gives an
   error. The coordinator refuses OffsetDelete like a commit.
 - **Test:** `tests/process/consumers/test_recreated_topic_offsets.py`.

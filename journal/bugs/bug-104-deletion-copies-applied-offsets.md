@@ -1,6 +1,6 @@
 # Bug 104: `group undelete` lacks acknowledged commits
 
-- **Found by** the `groups` and `history` testers.
+- **Found by** two independent tests.
 - **Symptom:** Commits that were in flight before a DeleteGroups were acknowledged, and `group undelete` restored the offsets from
   before them.
 - **Cause:** The copy was made from the applied state, but the deletion follows the proposed commits in the log. OffsetDelete and

@@ -1,6 +1,6 @@
 # Bug 105: a partial repair overwrote the only correctable block
 
-**Found by** the `storage` tester. Node 1 had one flipped bit in its block [10, 30), and its peers had lost [20, 30). It wrote
+**Found by** an independent test. Node 1 had one flipped bit in its block [10, 30), and its peers had lost [20, 30). It wrote
 a peer's [10, 20) over its block, and offset 25 was lost.
 
 **Cause.** Parity was tried only after every peer had failed, and a splice overwrote bytes that its batches did not replace.

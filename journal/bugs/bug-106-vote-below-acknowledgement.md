@@ -1,6 +1,6 @@
 # Bug 106: a replica voted with less than it had acknowledged
 
-The simulator found it (seed 7077180), and the `disks` tester traced it to an interrupted move between disks.
+The simulator found it (seed 7077180), and an independent test traced it to an interrupted move between disks.
 
 ## Cause
 

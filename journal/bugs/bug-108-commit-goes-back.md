@@ -1,6 +1,6 @@
 # Bug 108: a committed offset goes back
 
-- **Found by** the simulator (seed 177541), and on real processes by the `stock` tester.
+- **Found by** the simulator (seed 177541), and on real processes by an independent test.
 - **Symptom:** A member's first request on a connection to a paused node committed 28. It committed 29 through another node, and
   the offset ended as 28.
 - **Cause:** Connections were ordered by when their first query reached the coordinator, so the delayed one counted as the newer.

@@ -1,6 +1,6 @@
 # Bug 109: an interrupted move between disks left the same member on both disks
 
-The simulator found it (seed 166728). The `disks` tester then lost 10 acknowledged records on real processes: the source disk
+The simulator found it (seed 166728). An independent test then lost 10 acknowledged records on real processes: the source disk
 failed at the end of a move, the target served, and a later boot had only the source, which the operator attested.
 
 ## Cause
@@ -19,7 +19,7 @@ waits for the other disk. The guard that turned moves off for sole members and f
 Two designs were rejected on paper. `is_restored` as the mark lets the source rejoin under the same incarnation, which makes the
 target the old copy. A learner's identity as the mark loses a sole member if 1.4.0 boots between the two writes.
 
-The `lastcopy` tester broke the first version: 1.4.0 booted after the mark, deleted the placeholder and ran the source, and the
+An independent test broke the first version: 1.4.0 booted after the mark, deleted the placeholder and ran the source, and the
 next upgrade stopped that sole member for good. The marker now names the source's view, and is void once the source has a later
 one (`Volumes.MoveMarkerOfAnEarlierViewIsVoid`).
 

@@ -41,5 +41,5 @@ this one started, and once for a node that has only ever heard such releases. Be
 
 ## A first boot beside old releases
 
-The `growth` tester started an empty node beside 1.2.4 peers. They cause no write of the file, so its next restart counted as a loss. Every boot below format 4 now writes a missing
+An independent test started an empty node beside 1.2.4 peers. They cause no write of the file, so its next restart counted as a loss. Every boot below format 4 now writes a missing
 file. The test is `test_node_that_started_empty_beside_an_old_release_restarts`.

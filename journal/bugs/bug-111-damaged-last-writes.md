@@ -1,6 +1,6 @@
 # Bug 111: damage in the last WAL writes was taken for a torn write
 
-**Found by** an [independent check](../measurements/old-disk-check.md), and listed as a limit. The `disks` tester showed it on real processes:
+**Found by** an [independent check](../measurements/old-disk-check.md), and listed as a limit. An independent test showed it on real processes:
 with the last writes zeroed on two of three members, the group acknowledged their offsets again.
 
 **Cause.** Only a later write declared a write complete. The last ones could be either torn and never acknowledged, or acknowledged and
@@ -14,8 +14,8 @@ Since 1.6.0, only large writes take that flush. A small one [has a copy](../desi
 
 | Rejected | Why |
 |---|---|
-| A marker in the ring before each acknowledgement | It lies beside the write, and the tester's damage covered both. |
-| The witness alone | It passed the tester's script, but ends at a reboot. It still decides for a directory of 1.4.0. |
+| A marker in the ring before each acknowledgement | It lies beside the write, and the test's damage covered both. |
+| The witness alone | It passed the test's script, but ends at a reboot. It still decides for a directory of 1.4.0. |
 | Waiting for an operator after every torn sector on a majority | A power loss must need no operator. |
 
 The file needs no format. A flag among the shard record's damage fingerprints says that it is current, and a boot of 1.4.0 drops unknown fingerprints.

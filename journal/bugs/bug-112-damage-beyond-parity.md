@@ -1,6 +1,6 @@
 # Bug 112: different damage on each replica loses a whole block
 
-**Partly fixed.** The [journal of the parity](../design/block-parity.md) names it. The `disks` tester lost 200 records with two flipped bits on each node.
+**Partly fixed.** The [journal of the parity](../design/block-parity.md) names it. An independent test lost 200 records with two flipped bits on each node.
 
 **Cause.** The decoder assumed one burst.
 
@@ -13,7 +13,7 @@ history it has verified (`ReadDamagedRecords`). It takes the majority of each by
 their differences, and tries every choice. Each candidate also gets the parity, and the block's checksum decides. The call belongs to format 7, but two
 nodes of this release exchange it at any format level, and nothing stored changes.
 
-The `blocks` tester broke it with three consecutive damaged blocks, whose differences took all regions. The copies are now cut to the first block
+An independent test broke it with three consecutive damaged blocks, whose differences took all regions. The copies are now cut to the first block
 (`tests/process/damage/test_consecutive_damaged_blocks.py`).
 
 **Where that attempt fails.** It needs two replicas with an equal block, and each cuts its blocks by the timing of its writes and checkpoints. The share of

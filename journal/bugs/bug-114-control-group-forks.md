@@ -32,7 +32,7 @@ or of which the restored history's has the later membership epoch, because the a
 
 ### The kept group has a displaced member (fixed)
 
-- **Found by** the `standby` tester, with the groups on nodes 3, 5, 6 and on nodes 4, 1, 3. The fix of bug 248 already had this gap.
+- **Found by** an independent test, with the groups on nodes 3, 5, 6 and on nodes 4, 1, 3. The fix of bug 248 already had this gap.
 - **Symptom:** After the merge and `resolve-forks`, the kept group served with two members, but the status said "no primary". Node 3 stayed a learner.
 - **Cause:** Before the merge, the kept group's primary took the other group's replica on node 3 for the successor of its lost member, and started an epoch with it.
   The merge displaced that replica, so the control primary dropped every report of the group. A primary replaces members only once the assignment has its epoch.
@@ -53,6 +53,6 @@ or of which the restored history's has the later membership epoch, because the a
 
 ## Decommissioned nodes (fixed)
 
-The `growth` tester reused an offset in a one-node cluster that had once replaced its machine. Both the wait for unknown seeds and the check before growth counted
+An independent test reused an offset in a one-node cluster that had once replaced its machine. Both the wait for unknown seeds and the check before growth counted
 decommissioned nodes. They no longer do. The check still accepts any two seeds, even if one is a decommissioned node's.
 The test is `test_decommissioned_node_does_not_count_as_a_known_seed`.

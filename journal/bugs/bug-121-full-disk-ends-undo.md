@@ -11,7 +11,7 @@
 
 ## A disk that holds none of the topic
 
-- **Found by** the `failover` tester.
+- **Found by** an independent test.
 - **Cause:** The fix counted nodes, and a node with several disks reports `low_disk_space` for any one of them.
 - **Fix:** Such a node also reports the replicas on that disk, under keys of `replica_problems` that 1.4.0 ignores, and only those count.
   A node or a control primary of 1.4.0 still counts the whole node.

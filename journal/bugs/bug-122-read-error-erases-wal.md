@@ -1,6 +1,6 @@
 # Bug 122: read errors at boot erased an intact WAL
 
-**Found by** the `platform` tester. Two of three members failed their reads for 500 ms during the WAL scan. Both overwrote
+**Found by** an independent test. Two of three members failed their reads for 500 ms during the WAL scan. Both overwrote
 their WALs, and the cluster acknowledged offset 0 again.
 
 **Cause.** `read_blocks` returned zeros for any error. Zeros are damage, and boot erases wholly damaged blocks.
@@ -24,7 +24,7 @@ past it; the tail now stays there while any replica is damaged and the ring has 
 **Cost.** A boot takes 3.2 s longer for each shard with a bad block. A disk with more than 32 of them in one shard's
 WAL, tables and checkpoints must be replaced; 1.4.0 overwrote them. The ring does reuse a bad block in its next lap.
 
-## What the `sectors` tester found in the fix
+## What an independent test found in the fix
 
 | Find | Repair | Test |
 |---|---|---|

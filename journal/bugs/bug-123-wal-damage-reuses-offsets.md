@@ -1,6 +1,6 @@
 # Bug 123: damage in the middle of the WAL dropped a record silently
 
-**Found by** the `disks` tester. With a write and its successor zeroed on two of three members, the group served at once
+**Found by** an independent test. With a write and its successor zeroed on two of three members, the group served at once
 and acknowledged another record at the same offset.
 
 **Cause.** Both summaries were gone, so boot set only `is_head_unknown`, as for a torn write. Once every member has voted,

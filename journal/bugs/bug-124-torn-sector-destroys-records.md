@@ -1,6 +1,6 @@
 # Bug 124: a torn sector of an append destroyed checkpointed records
 
-**Found by** the `platform` tester. Power failed while three members appended a fourth record to their segments. One random
+**Found by** an independent test. Power failed while three members appended a fourth record to their segments. One random
 sector on each destroyed the first three, whose WAL entries were released.
 
 **Cause.** An append starts inside a page, so the kernel writes the synced part of that page again. Repairs in place did the

@@ -1,6 +1,6 @@
 # Bug 125: read errors at boot deleted an intact checkpoint log
 
-**Found by** the `platform` tester. After 50 ms of read errors on each of three nodes, no group ever had a primary again.
+**Found by** an independent test. After 50 ms of read errors on each of three nodes, no group ever had a primary again.
 
 **Cause.** An unreadable file was read as zeros, so it had no part in use, and `delete_unused_files` removed it. The
 scrubber and the compaction made the same mistake at run time: a part that they could not read left its file at once.

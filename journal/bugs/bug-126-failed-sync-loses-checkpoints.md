@@ -1,6 +1,6 @@
 # Bug 126: after a failed sync, boot trusted the page cache
 
-**Found by** the `platform` tester. A write of a compaction failed, the node restarted and became healthy, and a later power
+**Found by** an independent test. A write of a compaction failed, the node restarted and became healthy, and a later power
 loss cost it 7 to 15 checkpoints.
 
 **Cause.** Linux keeps the pages of a failed writeback, and marks them clean. Boot read the moved parts from them, and

@@ -1,6 +1,6 @@
 # Bug 127: a change of shard_count hid a restore
 
-The `recovery` tester found it: three members returned to a snapshot and booted with another `shard_count`. They served at once,
+An independent test found it: three members returned to a snapshot and booted with another `shard_count`. They served at once,
 without 200 of 210 acknowledged records.
 
 ## Cause

@@ -1,6 +1,6 @@
 # Bug 128: a partition that shrank to one replica during a move lost records
 
-The `disks` tester found it: the old copy on the source disk resumed with no attestation, and 12 acknowledged records were gone.
+An independent test found it: the old copy on the source disk resumed with no attestation, and 12 acknowledged records were gone.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # Bug 129: replacing disks one at a time destroys a restorable topic
 
-- **Found by** the `review` tester.
+- **Found by** an independent test.
 - **Symptom:** The cluster was healthy and "safe to restart" 3 s after each replacement, while a deleted topic was still being
   refilled. After the third, `topic undelete` restored an empty partition without a primary.
 - **Cause:** Health, readiness and restart permits skipped every deleted topic.

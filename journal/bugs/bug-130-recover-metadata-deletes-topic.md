@@ -1,6 +1,6 @@
 # Bug 130: recover-metadata deleted a live topic, or aborted the control primary
 
-The `recovery` tester found it, with a backup that was taken while the topic was deleted.
+An independent test found it, with a backup that was taken while the topic was deleted.
 
 ## Cause
 
@@ -17,7 +17,7 @@ has.
 My first version brought back every topic that only one history had purged. One whose members had all deleted it then stayed
 without a primary. It now needs a member that follows the other history.
 
-The `lastcopy` tester found that a partition which both histories added keeps only one group, with no word. The command now names
+An independent test found that a partition which both histories added keeps only one group, with no word. The command now names
 the other group's nodes, from which salvage copies its records. Bugs 114 and 248 continue this.
 
 ## Test

@@ -1,6 +1,6 @@
 # Bug 131: recover-metadata shortened a retention at once
 
-The `recovery` tester found it: 0 of 100 records remained one second after the command.
+An independent test found it: 0 of 100 records remained one second after the command.
 
 ## Cause
 

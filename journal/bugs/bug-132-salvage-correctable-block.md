@@ -1,6 +1,6 @@
 # Bug 132: salvage omitted a block that its parity could correct
 
-The `recovery` tester found it: one flipped bit cost 2,500 of 5,000 records, which the same survivor supplied two seconds later.
+An independent test found it: one flipped bit cost 2,500 of 5,000 records, which the same survivor supplied two seconds later.
 
 ## Cause
 

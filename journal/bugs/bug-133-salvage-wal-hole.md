@@ -1,6 +1,6 @@
 # Bug 133: salvage copied nothing beside one damaged WAL entry
 
-The `recovery` tester found it: 0 of 100 records, with status 0 and no missing range.
+An independent test found it: 0 of 100 records, with status 0 and no missing range.
 
 ## Cause
 

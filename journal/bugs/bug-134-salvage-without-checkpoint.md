@@ -1,6 +1,6 @@
 # Bug 134: salvage could not read a survivor without its checkpoint
 
-The `recovery` tester found it: the command said that no replica answers.
+An independent test found it: the command said that no replica answers.
 
 ## Cause
 

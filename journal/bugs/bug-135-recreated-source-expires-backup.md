@@ -1,6 +1,6 @@
 # Bug 135: a recreated source topic's settings expire the backup
 
-- **Found by** the `mirror` tester.
+- **Found by** an independent test.
 - **Symptom:** the source topic was recreated with `retention.ms=10s` while the link was down. The following mirror copied that setting and
   a lower commit, and the backup lost all 1,000 records.
 - **Cause:** settings and commits were copied on a timer, and the source was verified only when records arrived. A higher partition count
@@ -11,7 +11,7 @@
 - **Test:** `test_recreated_source_changes_nothing_in_backup` in `tests/process/mirror/test_mirror_progress.py`.
 - **Cost:** up to two fetches of the source for each partition, in each `--sync-interval`.
 
-The `lastcopy` tester broke the first fix with `--renumber`: a recreated source that had expired past the copy's end passed without any
+An independent test broke the first fix with `--renumber`: a recreated source that had expired past the copy's end passed without any
 comparison. Such a gap is now stored, and the retention is not copied while older records remain.
 
 ## A source without a common record

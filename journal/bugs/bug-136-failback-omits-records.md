@@ -1,6 +1,6 @@
 # Bug 136: a failback to an emptied partition omits records
 
-- **Found by** the `mirror` tester.
+- **Found by** an independent test.
 - **Symptom:** A had 10 records that B never got, and retained none. The failback exited with 0, and A lacked B's offsets 100 to 109.
 - **Cause:** without a record to compare, the target's end was taken for the copied position. The same held if the source had deleted that
   record.
@@ -11,7 +11,7 @@
 - **Test:** `test_failback_without_common_record_needs_stored_progress` in `tests/process/mirror/test_mirror_progress.py`.
 - **Cost:** the mirror needs a right on its groups. A target of 1.4.0 with a partition that has no proof must be copied anew.
 
-The `lastcopy` tester broke the first fix by promoting under 1.4.0. The demotion now raises the count too.
+An independent test broke the first fix by promoting under 1.4.0. The demotion now raises the count too.
 
 ## Promotion and demotion under 1.4.0
 

@@ -1,6 +1,6 @@
 # Bug 138: a decommission removes every member of a group whose move was not reported
 
-- **Found by** the `ledger` tester.
+- **Found by** an independent test.
 - **Symptom:** a move from [1,2,3] to [4,5,6] committed while those nodes were cut off from the control group, and they
   acknowledged records. The move back and their decommission both completed at once, and their disks were then refused.
 - **Cause:** only the new primary reports a membership. `ClusterView::change_targets` remembered an abandoned move only for a

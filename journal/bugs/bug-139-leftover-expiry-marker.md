@@ -1,6 +1,6 @@
 # Bug 139: a leftover expiry marker made intact replicas delete records
 
-**Found by** the `ledger` tester. After a restore over existing files, one node had an `.expired` file and lacked its first segment. It repaired
+**Found by** an independent test. After a restore over existing files, one node had an `.expired` file and lacked its first segment. It repaired
 nothing, `cluster verify` passed, and its peers deleted their copies in their next state transfers.
 
 **Cause.** Boot raised the stored start to the marker for good, and peers took that start for committed retention.

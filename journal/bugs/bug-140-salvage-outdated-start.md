@@ -1,6 +1,6 @@
 # Bug 140: salvage started at a lagging survivor's start offset
 
-The `runbooks` tester found it: 900 undeleted records were not copied, and nothing was reported.
+An independent test found it: 900 undeleted records were not copied, and nothing was reported.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # Bug 141: a removal deleted the last readable copy of restorable records
 
-**Found by** the `runbooks` tester. One replica had latent damage below a delayed `delete-records`. `topic alter --replicas 1` kept that
+**Found by** an independent test. One replica had latent damage below a delayed `delete-records`. `topic alter --replicas 1` kept that
 replica, and `undelete-records` then restored unreadable records.
 
 **Cause.** `RemovalCheck` started at the low watermark that clients see.

@@ -1,6 +1,6 @@
 # Bug 143: the settings that salvage copied deleted the salvaged records
 
-The `runbooks` tester found it: 176 of 500 records remained after three seconds.
+An independent test found it: 176 of 500 records remained after three seconds.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # Bug 144: a resumed node repeats an abandoned DeleteRecords
 
-- **Found by** the `runbooks` tester.
+- **Found by** an independent test.
 - **Symptom:** A primary paused with a deletion in progress. The client repeated it elsewhere, `undelete-records` restored the
   records, and the resumed node deleted them again.
 - **Cause:** A primary that stopped leading called a proposed deletion not executed, and the router repeats every unordered

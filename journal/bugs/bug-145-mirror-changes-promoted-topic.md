@@ -1,6 +1,6 @@
 # Bug 145: the mirror changes a promoted topic
 
-- **Found by** the `consumers` tester.
+- **Found by** an independent test.
 - **Symptom:** the link to the source returned after `topic promote`. The mirror raised a commit over 500 unread records, and shortened the
   retention.
 - **Cause:** the target's state was read before the requests to the source, which can take seconds, and commits were capped at the target's

@@ -1,6 +1,6 @@
 # Bug 148: KafkaJS reports success for records that it never resends
 
-- **Found by** the `consumers` tester.
+- **Found by** an independent test.
 - **Symptom:** A node stops during a `send()` of KafkaJS 2.2.4 to several leaders. The call succeeds without that node's records.
 - **Cause:** `sendMessages.js` assigns the records to leaders anew for each attempt, and skips every broker that has answered an earlier one.
 - **Fix:** Metadata gives such a producer one leader for all partitions, which forwards. An attempt is then one request, and its
@@ -10,14 +10,14 @@
 - **Test:** `tests/process/producers/test_kafkajs_drops_retried_partition.py`.
 - **Cost:** Most of its batches are forwarded, and one node carries all producers of a client ID. Other clients that look the same get
   that leader too, until they send another kind of request. A retry can duplicate the records of all partitions of the call.
-- **Second fix:** The `origins` tester found that a refresh of the metadata brought back several leaders. KafkaJS sends ApiVersions only on
+- **Second fix:** An independent test found that a refresh of the metadata brought back several leaders. KafkaJS sends ApiVersions only on
   its first connection, and the rule required that request. It now applies to every connection without a software name.
-- **Third fix:** With `idempotent: true`, the `origins` tester lost 6 records without keys in 8 crashes. The `groups` tester lost 25 and 39
+- **Third fix:** With `idempotent: true`, an independent test lost 6 records without keys in 8 crashes. An independent test lost 25 and 39
   with keys in plain drains, with two calls in progress. After any error, KafkaJS takes back the sequences of the whole request, also those
   of its stored batches. The next request uses them for other records. Apache Kafka compares only the sequences
   (`ProducerStateEntry.findDuplicateBatch`), and so did vrlog. With another record count, the producer got a sequence error instead.
   The primary now reads the stored batch and compares keys, values and headers (`DuplicateChecker`). It appends other records if they start
-  at the producer's last batch. The `groups` tester's script then lost none of about 9,000 records, in two runs.
+  at the producer's last batch. An independent test's script then lost none of about 9,000 records, in two runs.
   The test is `tests/process/producers/test_idempotent_kafkajs_without_keys.py`.
 - **Rejected by reasoning:** An error for other records would be permanent, because KafkaJS never asks for a new producer ID. The CRC covers
   timestamps that KafkaJS sets anew for each attempt. A checksum of the records in the replicated state needs a format, and makes every
@@ -26,9 +26,9 @@
   unreadable gets a retriable error. Speed was not measured.
 - **What remains:** Other records that equal the stored ones cannot be told from a retry, and below format 8 expired ones cannot be compared. KafkaJS stores
   records twice when it retries them under other sequences (3 to 6 for each producer in that script).
-- **A regression of the third fix,** found by the `retries` tester: After a network outage, an abandoned attempt with another record count was
+- **A regression of the third fix,** found by an independent test: After a network outage, an abandoned attempt with another record count was
   stored last. It moved the expected sequence, and all three producers got sequence errors for good. If the last two batches of a producer have the
-  same base sequence, its next may now start at any later one. Only a producer that reuses sequences loses that check. In the tester's script all
+  same base sequence, its next may now start at any later one. Only a producer that reuses sequences loses that check. In the test's script all
   producers then continued, each with 5 duplicates from the abandoned attempt, which 1.4.0 did not store. The test is
   `test_producer_continues_after_abandoned_attempt`.
 - **Fourth fix,** after a review of the third: The search for a batch older than its producer's last five (`DuplicateSearch`) compared only the

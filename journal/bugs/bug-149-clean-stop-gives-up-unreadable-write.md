@@ -1,6 +1,6 @@
 # Bug 149: a clean stop or a scrub gave up an unreadable WAL write
 
-**Found by** the `sectors` tester. A block was unreadable during one boot of two members. After SIGTERM and a boot without errors,
+**Found by** an independent test. A block was unreadable during one boot of two members. After SIGTERM and a boot without errors,
 their group waited for the entry forever, although both files still held it.
 
 **Cause.** The tail followed the oldest entry that the process had read, and so passed the one that it had not.

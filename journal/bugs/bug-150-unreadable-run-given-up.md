@@ -1,6 +1,6 @@
 # Bug 150: carried records that one boot could not read were lost
 
-**Found by** the `sectors` tester. The block of a run was unreadable during one boot of every member. Its offsets stayed damaged, and
+**Found by** an independent test. The block of a run was unreadable during one boot of every member. Its offsets stayed damaged, and
 the intact file was deleted.
 
 **Cause.** The replica ran without the run, and its next checkpoint no longer named it.

@@ -1,6 +1,6 @@
 # Bug 153: with one link down, ListGroups omits groups and the mirror their commits
 
-- **Found by** the `javaclient` tester.
+- **Found by** an independent test.
 - **Symptom:** The mirror exited with status 0 without 7 or 13 of 30 groups. Java's `listGroups` returned 10 to 23 of them.
 - **Cause:** A client asks the brokers that Metadata names. A node omits a peer that is silent to it, while the other nodes hear
   that peer and leave its groups to it.

@@ -1,6 +1,6 @@
 # Bug 154: clients of a recreated topic fail after `topic undelete` of the original
 
-- **Found by** the `javaclient` tester.
+- **Found by** an independent test.
 - **Symptom:** A Java consumer skipped 2,000 restored records without an error. An idempotent producer got
   `OUT_OF_ORDER_SEQUENCE_NUMBER`, which is fatal in librdkafka.
 - **Cause:** The restored log had the epochs 1 and 201. It took the recreated topic's epoch 101 for its own, so the consumer kept a

@@ -1,6 +1,6 @@
 # Bug 156: an idempotent KafkaJS producer stores nothing after another node was silent
 
-- **Found by** the `groups` tester.
+- **Found by** an independent test.
 - **Symptom:** after node 3 was paused for 1 s, every `send()` of the producers whose leader was their seed broker succeeded with `[]` and stored nothing.
 - **Cause:** Metadata gave the silent node the address of node 1, which makes librdkafka close its connection. For a new entry with its seed's address,
   KafkaJS overwrites the ID of the seed's object (`refreshMetadata` in `brokerPool.js`), which is also its broker 1. It then finds no partition for that

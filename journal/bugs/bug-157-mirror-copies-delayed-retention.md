@@ -1,6 +1,6 @@
 # Bug 157: a shorter retention that the source undid still empties the backup
 
-- **Found by** the `failover` tester.
+- **Found by** an independent test.
 - **Symptom:** `retention.ms=30` was set on the source by mistake, a mirror ran, and the old value was restored within the delay. The target applied
   the limit after its own delay, and deleted all 10,000 records. The next run exited with 0.
 - **Cause:** DescribeConfigs reports the requested limit, and not the one that the partitions enforce.

@@ -1,6 +1,6 @@
 # Bug 158: a drain loses records of an idempotent KafkaJS producer
 
-- **Found by** the `groups` tester.
+- **Found by** an independent test.
 - **Symptom:** with two `send()` calls in progress, `node drain` lost 25 and 39 acknowledged records with keys, and stored others twice.
 - **Cause:** to provoke a Metadata request, the node refused one batch of a request and stored the others. KafkaJS takes back the sequences of all of them,
   and the other call used them for its records.

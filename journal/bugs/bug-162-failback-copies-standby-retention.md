@@ -10,10 +10,10 @@
 - **Test:** `tests/process/mirror/test_failback_copies_standby_retention.py`.
 - **Cost:** a limit that was lowered between a promotion and the next mirror needs one run with `--config`. A higher limit of the standby is still copied,
   and a topic that is copied anew gets the standby's limits.
-- **Second fix:** the `failback` tester found two defects. The first fix compared the target's requested limit, so after a mistaken `--config` was undone
+- **Second fix:** an independent test found two defects. The first fix compared the target's requested limit, so after a mistaken `--config` was undone
   within its delay, the next mirror set it again and records were deleted. It also had one flag for both limits, so a standby with a higher
   `retention.bytes` never got a shorter `retention.ms`. Now `--config` ends the protection only if a mirror runs after its delay, with the source's limit unchanged or higher.
-- **Third fix** (same tester): 1.4.0 counts no promotions, so the keys of an earlier failback survived one in each partition that had had no record since.
+- **Third fix** (same test): 1.4.0 counts no promotions, so the keys of an earlier failback survived one in each partition that had had no record since.
   Stored keys now count only with a `promotion_count`. So for a target of 1.4.0, a limit that was lowered while no mirror ran is named, and needs `--config` once.
 - **What remains** (an expected failure): the count is stored under 1.5.0, the cluster is rolled back, 1.4.0 both promotes and demotes the topic, and no mirror
   copies into it before the next upgrade. The count is then unchanged. Distrusting every progress that trails the partition's end would cover such a topic if it

@@ -1,6 +1,6 @@
 # Bug 164: the cluster was healthy while a member lacked nearly all its records
 
-- **Found by** the `racks` tester.
+- **Found by** an independent test.
 - **Symptom:** A node booted without the segment files of a partition. `cluster status` was healthy and safe 3 s later, and the repair took 29 s.
   After the same fault on each node in turn, 46 of 60 sampled records were on no disk. Release 1.4.0 does the same.
 - **Cause:** A replica that voted reported no problem, whatever damage it knew of.

@@ -1,6 +1,6 @@
 # Bug 165: a late commit for a deleted topic is stored for its successor (a limit without epochs)
 
-- **Found by** the `takeovers` tester.
+- **Found by** an independent test.
 - **Symptom:** A librdkafka consumer had read 20 records. The topic was deleted and created again, and the consumer then committed. The group's next consumer read 30 of 50 records.
 - **Cause:** A commit names its topic only by name. Kafka accepts such a commit too.
 - **Fix:** From format 7, a topic that is created beside a deleted one of its name refuses a commit with a lower leader epoch than its own first, as after
@@ -10,7 +10,7 @@
 
 ## After a purge or a rename
 
-- **Found by** the `takeovers` tester, and for `undelete --as` by the `clients` tester.
+- **Found by** an independent test, and for `undelete --as` by another.
 - **Cause:** Both left no record of the name.
 - **Fix:** A hidden setting of the control topic holds the CRC-32C of the last 256 released names, in every format. It changes in the delta that removes the topic.
   A new topic with such a name refuses lower epochs. Other names accept them, because a consumer can bring them from another cluster. So does a topic that a

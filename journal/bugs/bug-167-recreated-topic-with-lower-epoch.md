@@ -1,6 +1,6 @@
 # Bug 167: a topic that is recreated under a new control primary gets a lower leader epoch
 
-- **Found by** the `clients` tester.
+- **Found by** an independent test.
 - **Symptom:** A partition had epoch 111. Its topic was deleted, all nodes restarted, and the topic was created again at once, with epoch 100. A running librdkafka
   consumer read 30 of the 50 new records, and a late commit was accepted. A purge just after a control failover did the same in 2 of 9 runs.
 - **Cause:** The new topic starts 100 above the old one's last report. Reports are in the control primary's memory, and a missing one counted as epoch 0.

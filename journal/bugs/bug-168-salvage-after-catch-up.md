@@ -1,6 +1,6 @@
 # Bug 168: salvage omits the records of a catch-up after a restart
 
-- **Found by** the `upkeep` tester.
+- **Found by** an independent test.
 - **Symptom:** A member is in a state transfer when the others are lost, and restarts before the salvage. The salvage copies 10 of more than 3,000 records that the member had
   received, and reports only that later records may be missing. Without the restart it copies all.
 - **Cause:** Boot reads no segment, so the stored range ends at the base offset of the last transferred file, and `salvage_records` stops there. If the WAL has an entry above the

@@ -1,6 +1,6 @@
 # Bug 170: the backup of a decommissioned node supplies no records
 
-- **Found by** the `upkeep` tester.
+- **Found by** an independent test.
 - **Symptom:** A partition's members were decommissioned after a backup, and its new members were then restored or emptied. The restored former
   member exits with status 78 and the advice to empty its directory. After `confirm-restore`, which lists the loss, the partition resumes at offset 0.
   After a plain `partition move`, the same steps return the records of the backup.

@@ -1,6 +1,6 @@
 # Bug 171: a boot that lacks one disk hides a restore of the other
 
-- **Found by** the `upkeep` tester.
+- **Found by** an independent test.
 - **Symptom:** A partition's only member, or all three, rebooted on a snapshot of one disk. The second disk was unmounted, or had been removed from
   `data_directories` since the snapshot. Nothing asked for `confirm-restore`, and the offset of an acknowledged record was reused. With both disks, the restore is detected.
 - **Cause:** The restored node record lists an absent volume, so `needs_new_disk_id` selects a new disk ID without marking the directory as restored.

@@ -1,6 +1,6 @@
 # Bug 172: a replica without its checkpoint discarded the last copy of records in its WAL
 
-- **Found by** the `quorum` tester.
+- **Found by** an independent test.
 - **Symptom:** A backup had an acknowledged record only in its WAL, and lost its checkpoint. The other members' segments with that record were damaged.
   The backup was replaced without an archive, and no node could read the record.
 - **Cause:** The replica compared its segments with the primary's. If the lineage was shared, it skipped the records in its WAL, in carried runs and behind damage.

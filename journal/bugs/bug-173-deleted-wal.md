@@ -1,6 +1,6 @@
 # Bug 173: a running node acknowledges appends into a deleted WAL
 
-- **Found by** the `quorum` tester.
+- **Found by** an independent test.
 - **Symptom:** `shard-0/wal` was deleted below each running node in turn, and the cluster stayed healthy. After a kill of all nodes, 3 of 103
   acknowledged records remained.
 - **Cause:** The scrubber only moved the tail past the damage. The writer kept its descriptor, whose inode the exit of the process freed.

@@ -7,5 +7,5 @@
 - **Effect:** the older copy voted as an unproven disk. With `cold_start_quorum = "majority"`, it and one lagging peer lost an acknowledged record.
 - **Fix:** a restored copy whose log is ahead of another copy of the same member is kept. It recovers from its peers, as any restored replica does.
 - **Wrong first fix (bug 1990, never released):** it also compared the views. A restored sole member raises its view every 10 s while it waits, so the boot
-  archived the complete copy of the returning disk. A tester found that in six of six runs.
+  archived the complete copy of the returning disk. An independent test found that in six of six runs.
 - **Test:** `LostVolume.ReturningTargetOfAMoveDoesNotReplaceANewerRestoredSource`, `Volumes.RestoredSourceThatStartedNoViewDoesNotReplaceTheTargetOfAMove`.

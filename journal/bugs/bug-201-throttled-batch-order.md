@@ -1,6 +1,6 @@
 # Bug 201: A quota and a change of leader reorder acknowledged records
 
-- **Found by** the `clients` tester.
+- **Found by** an independent test.
 - **Symptom:** A batch without idempotence waited for seconds in a throttled connection. After `node drain`, it was forwarded and
   stored behind later batches that its producer had sent to the new leader.
 - **Cause:** The route measured a request's age from its dispatch, so it saw no time for which the connection's input was paused.

@@ -1,6 +1,6 @@
 # Bug 202: A batch that an outage of the client's link delayed is stored behind later ones
 
-- **Found by** the `clients` tester.
+- **Found by** an independent test.
 - **Symptom:** The leader's Kafka port dropped packets for 6 s while the node was drained. It then forwarded a retransmitted batch.
 - **Cause:** The route knew only its node's pauses and the silence of peers.
 - **Fix:** A node cannot tell a retransmission from the request of an idle client. A former leader therefore refuses a batch without

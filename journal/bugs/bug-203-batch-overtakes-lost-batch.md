@@ -1,6 +1,6 @@
 # Bug 203: A batch is stored although its predecessor was lost between two nodes
 
-- **Found by** the `history` tester.
+- **Found by** an independent test.
 - **Symptom:** A forwarding node's connection to the primary broke. Batch 300 of a producer without idempotence was lost, and
   batch 301 of the same client connection was stored.
 - **Cause:** A disconnection discarded the queued requests, but not the `Outbox` with those of the current event-loop iteration.

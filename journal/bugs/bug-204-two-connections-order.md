@@ -22,7 +22,7 @@
   | A drain, and three pauses of 0.5 s of that node | About 16,000 | 8, 0 | 0, 255 |
   | A crash | About 13,000 | 0, 10 | 0, 23 |
 
-- **Second fix:** The `retries` tester found 162 to 185 inverted records of librdkafka with `retries=0` beside a cut-off node. That node held the
+- **Second fix:** An independent test found 162 to 185 inverted records of librdkafka with `retries=0` beside a cut-off node. That node held the
   batches until `request_hold_timeout` and answered `NOT_LEADER_OR_FOLLOWER`, after which librdkafka resends without counting a retry. A client
   with a software name now gets `REQUEST_TIMED_OUT` there, in any format. The script then had no inversion, and 405 of 6,985 records failed.
   The test is `test_held_batch_gets_error_that_librdkafka_counts`.

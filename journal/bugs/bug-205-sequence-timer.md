@@ -1,6 +1,6 @@
 # Bug 205: A timer lets an idempotent producer's second batch overtake its first (a limit)
 
-- **Found by** a review of the documented limits. The `stock` tester showed it in a recreated topic.
+- **Found by** a review of the documented limits. An independent test showed it in a recreated topic.
 - **Symptom:** The second batch is stored after 250 ms or 30 s, and the first then gets `OUT_OF_ORDER_SEQUENCE_NUMBER`.
 - **Cause:** A partition that does not know a producer gets the same request in two cases: the earlier batch is delayed, or it was
   acknowledged by a topic that is now deleted, or before the producer expired. Only the client knows which.

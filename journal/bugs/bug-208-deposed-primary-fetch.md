@@ -1,6 +1,6 @@
 # Bug 208: A deposed primary answers a Fetch with stale offsets
 
-- **Found by** the `history` tester.
+- **Found by** an independent test.
 - **Symptom:** A primary resumed while it was cut off. A Fetch with `max_wait_ms=0` got its old offsets, and deleted records.
 - **Cause:** Only a Fetch beyond the end waited for a confirmation of leadership.
 - **Fix:** A Fetch that is no long poll asks for its offsets with `min_size=0`, and the primary then confirms its leadership with a

@@ -1,6 +1,6 @@
 # Bug 209: A Fetch reports the offsets -1 without an error
 
-- **Found by** the `history` tester.
+- **Found by** an independent test.
 - **Symptom:** A partition whose primary answered 20 ms later than another had no error and the high watermark -1.
 - **Cause:** The response was sent with the default values of the partitions that had not answered.
 - **Fix:** A long poll reports the offsets that the connection received within the last 10 s, as it does for an adopted wait. Otherwise

@@ -1,6 +1,6 @@
 # Bug 210: a node with old metadata calls an existing topic unknown
 
-- **Found by** an earlier check, and reproduced by the `stock` tester.
+- **Found by** an earlier check, and reproduced by an independent test.
 - **Symptom:** A node that was cut off answered Produce, Fetch, ListOffsets, OffsetCommit and admin requests with
   `UNKNOWN_TOPIC_OR_PARTITION`.
 - **Cause:** Only Metadata and OffsetFetch asked whether the metadata was current.

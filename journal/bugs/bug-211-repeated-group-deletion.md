@@ -1,6 +1,6 @@
 # Bug 211: DeleteGroups deletes a group and answers `GROUP_ID_NOT_FOUND`
 
-- **Found by** the `history` tester.
+- **Found by** an independent test.
 - **Symptom:** A peer connection broke before the reply. The offsets were gone, the client got error 69, and no node logged the
   change.
 - **Cause:** The router repeated the deletion, and the second execution found no group.

@@ -1,6 +1,6 @@
 # Bug 214: `undrain` succeeds, but the decommission completes
 
-- **Found by** the `control` tester.
+- **Found by** an independent test.
 - **Symptom:** A node was removed after `rack undrain` had called it active.
 - **Cause:** The waiting command polled by repeating its operation, which started it again.
 - **Fix:** A decommission, drain, move, promotion, demotion, finalize or revert reports `has_started`. The command then passes

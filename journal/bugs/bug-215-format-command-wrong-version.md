@@ -1,6 +1,6 @@
 # Bug 215: finalize and revert report a format that is not active
 
-- **Found by** the `upgrade` tester.
+- **Found by** an independent test.
 - **Symptom:** at format 5, `finalize --format-version 4` and `revert --format-version 99` exited with 0 and called that version
   active.
 - **Cause:** both took a version on the wrong side of the active one for a finished change.

@@ -1,6 +1,6 @@
 # Bug 216: the mirror skips expired records silently
 
-- **Found by** the `backup` tester.
+- **Found by** an independent test.
 - **Symptom:** retention emptied both sides while the mirror was stopped. The next run skipped 100 records with status 0.
 - **Cause:** every empty partition was moved to the source's start.
 - **Fix:** only a partition that was never started is moved. Its destination is stored first, in the progress of [bug

@@ -1,6 +1,6 @@
 # Bug 217: a new mirror process never copies a lowered commit
 
-- **Found by** the `backup` tester.
+- **Found by** an independent test.
 - **Symptom:** after `group reset` from 80 to 20 in the source, the mirror exited with 0 and the target kept 80.
 - **Cause:** the mirror knew its own commits only from memory, and counted a kept commit as copied.
 - **Fix:** before it commits for a group, the mirror stores the old and the new offset in a group of its own. It lowers only such an offset,

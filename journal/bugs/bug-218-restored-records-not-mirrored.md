@@ -1,6 +1,6 @@
 # Bug 218: records restored by `undelete-records` are never mirrored
 
-- **Found by** the `backup` tester.
+- **Found by** an independent test.
 - **Symptom:** the copy began at offset 90. After the source had restored offsets 0 to 89, the mirror exited with 0 without them.
 - **Cause:** nothing recorded where the copy began.
 - **Fix:** the progress of [bug 136](bug-136-failback-omits-records.md) holds that offset, and a source that starts below it is refused. A

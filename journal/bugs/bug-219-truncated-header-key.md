@@ -1,6 +1,6 @@
 # Bug 219: the mirror truncates a header key at U+0000
 
-- **Found by** the `backup` tester.
+- **Found by** an independent test.
 - **Symptom:** the key `trace\0id` became `trace`, with status 0.
 - **Cause:** `rd_kafka_header_get_all` reports no size of the key.
 - **Fix:** `rd_kafka_header_get` compares the stored size, so it does not find a truncated key. The mirror then refuses the record. Copying

@@ -1,6 +1,6 @@
 # Bug 224: during a roll, a node acknowledges a change and then denies it
 
-- **Found by** the `access` tester.
+- **Found by** an independent test.
 - **Symptom:** On one connection through `node upgrade`, DescribeConfigs returned the old value, a new topic was unknown, and
   Produce succeeded after DeleteAcls.
 - **Cause:** That of [bug 310](bug-310-takeover-ignores-revocations.md). The predecessor also skipped the wait for the version of

@@ -1,6 +1,6 @@
 # Bug 226: a large batch during a format change gives other producers KAFKA_STORAGE_ERROR
 
-- **Found by** the `review` tester.
+- **Found by** an independent test.
 - **Symptom:** while batches of 8.2 MB arrived during a change between formats 4 and 5, a producer of small records got error 56.
 - **Cause:** the partition refused the large batch as it does on a full disk. That refuses all batches until the next tick, and
   the flag for it always meant a full disk.

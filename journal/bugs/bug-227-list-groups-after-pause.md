@@ -1,6 +1,6 @@
 # Bug 227: ListGroups omits groups after a pause of their coordinator
 
-- **Found by** the `mirror` tester.
+- **Found by** an independent test.
 - **Symptom:** The mirror exited with status 0 after 14 or 19 of 24 groups.
 - **Cause:** A client asks each broker for the groups that it leads. The others answered before the view change, and the paused
   node after it.

@@ -1,6 +1,6 @@
 # Bug 230: a confirmed restore used a lost leader epoch again
 
-The `recovery` tester found it: OffsetForLeaderEpoch did not show the truncation.
+An independent test found it: OffsetForLeaderEpoch did not show the truncation.
 
 ## Cause
 
@@ -21,7 +21,7 @@ commits one `kViewStart` entry for each skipped epoch before it serves, which ev
 From format 4 the number is also at least the seconds since the start of 2026. Two restores of a whole cluster from one backup would otherwise
 choose the same epoch. Below format 4 they still do, since that would take millions of entries.
 
-The `backups` tester then restored a backup of format 3 after an earlier restore, and the primary set out to write 32 million entries.
+An independent test then restored a backup of format 3 after an earlier restore, and the primary set out to write 32 million entries.
 It now moves to the topic's format first. A cluster that is reverted to format 3 between two such restores still writes them all.
 
 ## Beside 1.4.0

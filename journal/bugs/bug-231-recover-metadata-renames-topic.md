@@ -1,6 +1,6 @@
 # Bug 231: recover-metadata renamed a topic whose name nothing took
 
-The `recovery` tester found it on real processes.
+An independent test found it on real processes.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # Bug 232: recover-metadata lowered the format floor below a topic's format
 
-The `recovery` tester found it on real processes.
+An independent test found it on real processes.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # Bug 233: recover-metadata undid cluster alter
 
-The `access` tester found it on real processes.
+An independent test found it on real processes.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # Bug 234: dump-archive omitted the rest of a damaged segment
 
-The `recovery` tester found it: one flipped bit hid all 20,000 records.
+An independent test found it: one flipped bit hid all 20,000 records.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # Bug 235: salvage into a topic with LogAppendTime replaced the timestamps
 
-The `recovery` tester found it on real processes.
+An independent test found it on real processes.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # Bug 236: storage check reported damage on a healthy running node
 
-The `recovery` tester found it in about 37% of the checks under plain appends.
+An independent test found it in about 37% of the checks under plain appends.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # Bug 237: `cluster verify` omitted a stopped replica that had left its group
 
-**Found by** the `recovery` tester. After `partition move` replaced a replica that had stopped at a fork, `cluster verify` said
+**Found by** an independent test. After `partition move` replaced a replica that had stopped at a fork, `cluster verify` said
 "All replicas are identical", while `cluster status` still named the fork.
 
 **Cause.** The verifier asked only the members of each assignment.

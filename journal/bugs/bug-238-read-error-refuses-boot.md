@@ -1,6 +1,6 @@
 # Bug 238: read errors gave the advice to empty an intact disk
 
-**Found by** the `platform` tester. 100 ms of read errors gave exit status 78, which systemd does not restart, and "all four
+**Found by** an independent test. 100 ms of read errors gave exit status 78, which systemd does not restart, and "all four
 copies of the node record are missing or damaged".
 
 **Cause.** The [same zeros](bug-122-read-error-erases-wal.md).

@@ -1,6 +1,6 @@
 # Bug 239: the mirror reports a lag of 1 while it copies nothing
 
-- **Found by** the `mirror` tester.
+- **Found by** an independent test.
 - **Symptom:** with a target partition that had lost its majority, the report said `lag=1` and `problem=null` for 45 s, while 100,000
   records were missing.
 - **Cause:** all threads were in retries against the target, so none refreshed the source's ends.

@@ -1,6 +1,6 @@
 # Bug 240: the mirror takes an earlier copy's header for its own
 
-- **Found by** the `mirror` tester.
+- **Found by** an independent test.
 - **Symptom:** after a restore from a standby that uses `--renumber`, the mirror reported `has diverged` for equal logs.
 - **Cause:** every last header `vrlog.source.offset` was taken for the mirror's own.
 - **Fix:** the progress of [bug 136](bug-136-failback-omits-records.md) holds the first renumbered offset. If the source's progress shows

@@ -1,6 +1,6 @@
 # Bug 241: five small wrong answers
 
-- **Found by** the `review` tester.
+- **Found by** an independent test.
 - **Symptom:** An abandoned AlterClientQuotas replaced a later quota. `partition move --from 99` exited with 0. DescribeGroups
   omitted a member during a rebalance. Metadata reported DESCRIBE on the cluster for a user without rights. A second `group
   delete` replaced the copy of the first.

@@ -1,6 +1,6 @@
 # Bug 243: Metadata lowers a topic's partition count
 
-- **Found by** the `ledger` tester.
+- **Found by** an independent test.
 - **Symptom:** A node that had missed the growth of a topic booted without a control quorum. A running producer then failed
   records and sent keys to other partitions.
 - **Cause:** The node described known topics from its own file.

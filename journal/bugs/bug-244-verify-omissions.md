@@ -1,6 +1,6 @@
 # Bug 244: `cluster verify` passed an empty learner and skipped restorable topics
 
-**Found by** the `runbooks` tester. It said "All replicas are identical" for a partition whose only member was wiped, and with unreadable
+**Found by** an independent test. It said "All replicas are identical" for a partition whose only member was wiped, and with unreadable
 records in a deleted topic that could still be restored.
 
 **Cause.** `compare_states` ignored the identity in each reply, and `verify_cluster` skipped every deleted topic.

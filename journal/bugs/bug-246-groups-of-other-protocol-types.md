@@ -1,6 +1,6 @@
 # Bug 246: the mirror omits groups of other protocol types
 
-- **Found by** the `consumers` tester.
+- **Found by** an independent test.
 - **Symptom:** the commits of a group with the protocol type `fleet` were not copied, with status 0.
 - **Cause:** `rd_kafka_ListConsumerGroups` drops those groups.
 - **Fix:** the result of `rd_kafka_list_groups` is added.

@@ -10,7 +10,7 @@
   reports, and they stop as at a fork, until `resolve-forks` archives them. The kept group skips 10,000 leader epochs from format 4. The
   copy's group stays only if a majority of it still follows that history.
 - **Test:** `tests/process/restore/test_displaced_group_keeps_serving.py`.
-- **Second case:** The `backups` tester restored the former members of a partition that had moved. They served again, and after the merge
+- **Second case:** An independent test restored the former members of a partition that had moved. They served again, and after the merge
   nodes kept naming their primary. Such a group is displaced too, if the control primary has had a report from it.
 - **Cost:** The cluster is unhealthy until `resolve-forks`, and the setting keeps 21 bytes for each displaced replica. Bug 114 has the
   groups that are not marked.

@@ -1,6 +1,6 @@
 # Bug 249: an aborted upgrade ended a confirmed drain
 
-- **Found by** the `operator` tester.
+- **Found by** an independent test.
 - **Symptom:** After `upgrade abort`, a drained node that had not restarted lost its permit, and a second member of three was "safe to
   restart".
 - **Cause:** A node has one permit for both purposes, and the withdrawal of a `node upgrade` released it.

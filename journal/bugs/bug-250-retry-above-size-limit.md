@@ -1,6 +1,6 @@
 # Bug 250: the retry of a stored batch gets `MESSAGE_TOO_LARGE`
 
-- **Found by** the `operator` tester.
+- **Found by** an independent test.
 - **Symptom:** An idempotent batch of 8.2 MB was stored, and its retry after `upgrade revert` or a lower `max.message.bytes` got that
   final error.
 - **Cause:** Both size checks preceded the producer table.

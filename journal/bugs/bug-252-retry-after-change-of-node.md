@@ -1,6 +1,6 @@
 # Bug 252: a drain duplicates and reorders the records of producers that retry
 
-- **Found by** the `origins` tester.
+- **Found by** an independent test.
 - **Symptom:** In six drains with about 52,000 records, kafka-python with `retries=10` stored 51 and 54 duplicates and 19 and 12 inversions
   in two runs. Format 6 had none.
 - **Cause:** The check of [bug 204](bug-204-two-connections-order.md) refused the first batch of every producer that had moved, and closed the

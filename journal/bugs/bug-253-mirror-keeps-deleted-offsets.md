@@ -1,6 +1,6 @@
 # Bug 253: deleted consumer offsets survive a failover, and return with the failback
 
-- **Found by** the `failover` tester.
+- **Found by** an independent test.
 - **Symptom:** after `group delete` in the source, the group read 100 records there, but 20 after a planned failover, and 20 after the failback.
 - **Cause:** the mirror visited only the commits that the source has.
 - **Fix:** it deletes a commit from the target with OffsetDelete if the source lacks it before and after the verification, and the copied offsets of

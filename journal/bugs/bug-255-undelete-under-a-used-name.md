@@ -1,6 +1,6 @@
 # Bug 255: consumers skip records after `topic undelete OTHER --as NAME`
 
-- **Found by** the `groups` tester.
+- **Found by** an independent test.
 - **Symptom:** a librdkafka 2.14.1 consumer had read 20 records of `events`. Another topic was restored under that name, and the
   consumer read 30 of its 50 records, without an error.
 - **Cause:** the fix of 154 tells two logs apart by their leader epochs, but only the topics of one name get distinct epochs. Both logs
@@ -19,7 +19,7 @@
 ## Second fix
 
 The first fix set the epoch only where the two topics might share one, and stored a foreign commit with epoch 0 for the next consumer to validate.
-The `undelete` tester broke both:
+An independent test broke both:
 
 - A second replacement after a revert or a forced undelete was taken for one with distinct epochs.
 - librdkafka does not validate a committed offset, so it skipped records after a late commit.

@@ -1,6 +1,6 @@
 # Bug 256: kafka-python skips the first records of a recreated topic (a limit)
 
-- **Found by** a tester, once. It repeats whenever the new topic has reached the consumer's position before its next Fetch.
+- **Found by** an independent test, once. It repeats whenever the new topic has reached the consumer's position before its next Fetch.
 - **Symptom:** A consumer that had read 3 records of the old topic got only the last 3 of the new topic's 6, with no error.
 - **Cause:** kafka-python 2.0.2 fetches by name and offset. It sends neither a topic ID nor a leader epoch, by which
   [other clients](../design/leader-epochs-of-recreated-topics.md) follow a recreation.
@@ -36,7 +36,7 @@ the end is unknown after `--purge --force`, and a consumer that lagged would get
 
 ## A position from a commit without an epoch
 
-The `clients` tester showed the same skip with librdkafka 2.16, in 6 of 6 runs. `group reset` and the mirror commit no leader epoch, so a consumer that starts
+An independent test showed the same skip with librdkafka 2.16, in 6 of 6 runs. `group reset` and the mirror commit no leader epoch, so a consumer that starts
 at such a commit has none until it reads a record. Both tools now commit the epoch of the
 record before the offset: a higher one would stop librdkafka's automatic commits, as in [bug 261](bug-261-revert-lowers-record-epochs.md).
 The test is `test_reset_commits_a_leader_epoch`.

@@ -1,6 +1,6 @@
 # Bug 260: a group of five with one member down compared no digests
 
-The `rollback` tester found it: a defective build reached all four running members, and `digest_mismatches` stayed empty.
+An independent test found it: a defective build reached all four running members, and `digest_mismatches` stayed empty.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # Bug 261: a revert stops the automatic commits of librdkafka in a restored topic (open)
 
-- **Found by** the `undelete` tester.
+- **Found by** an independent test.
 - **Symptom:** A consumer was reading a topic that had been restored with `--as` when `upgrade revert` ran. It read all 50 records, but its group's
   offset stayed at 10 or 15 until it closed. No record is skipped; a crash would repeat them.
 - **Cause:** The revert forgets the `min_record_epoch` of [bug 255](bug-255-undelete-under-a-used-name.md), so the remaining records have their stored, lower epoch.

@@ -1,6 +1,6 @@
 # Bug 262: librdkafka resends and reorders batches with `retries=0` (open)
 
-- **Found by** the `undelete` tester.
+- **Found by** an independent test.
 - **Symptom:** librdkafka 2.16.0 producers without idempotence, with `retries=0` and a metadata refresh every 0.2 to 1 s, had 600 to 750 of about
   13,000 acknowledged records out of order in six pauses or isolations of a leader, and 1 to 11 stored twice. A kill, a pause of 1 s,
   librdkafka 2.0.2 and the default refresh interval had none.

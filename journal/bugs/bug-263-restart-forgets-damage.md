@@ -1,6 +1,6 @@
 # Bug 263: a restart during a repair made the cluster healthy
 
-- **Found by** the `quorum` tester.
+- **Found by** an independent test.
 - **Symptom:** A node booted with only its first segment file, or was restarted during the repair of all its files. It was in sync and led, with 110 KB
   of 2.2 MB, and `cluster status` was healthy and safe.
 - **Cause:** Damaged ranges are only in memory. The boot compared the files with the checkpoint's list, but used the result only if the first file was missing.

@@ -1,6 +1,6 @@
 # Bug 2901: a valid offset of a recreated topic is out of range
 
-- **Found by** a tester of the fix of [bug 256](bug-256-consumer-without-epochs-in-recreated-topic.md), before its release.
+- **Found by** an independent test of the fix of [bug 256](bug-256-consumer-without-epochs-in-recreated-topic.md), before its release.
 - **Symptom:** kafka-python 2.0.2 read the start of a topic of 5,000 records and gave up the partition. The topic was created again with 4,000 records,
   and the consumer was assigned the partition at its group's commit of 3,000. It reset to `latest` and skipped 1,000 records, in 2 of 2 runs.
   It read offset 3,000 with 1.5.0, and also if it had not read the deleted topic.

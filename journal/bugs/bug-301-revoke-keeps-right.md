@@ -1,6 +1,6 @@
 # Bug 301: `user revoke` succeeds while the user keeps the right
 
-- **Found by** the `groups` tester.
+- **Found by** an independent test.
 - **Symptom:** after a revocation with status 0, the user still read the topic through a grant of `User:*` or on the cluster.
 - **Cause:** the command checked only the user's own prefixes, of the same resource kind and right.
 - **Fix:** it checks the grants of the user and of `User:*` with the node's own rules, `Grant::applies_to` and `Grant::implies_right`.

@@ -1,6 +1,6 @@
 # Bug 303: denied changes are not logged
 
-- **Found by** the `groups` tester.
+- **Found by** an independent test.
 - **Symptom:** a denied admin request or automatic creation left no line, and an OffsetDelete for a denied topic only `result=ok`.
 - **Cause:** each path returned before its log call.
 - **Fix:** each logs the denial with its user and subject. `LogLimiter` bounds the lines of both ports. An OffsetDelete keeps its line for

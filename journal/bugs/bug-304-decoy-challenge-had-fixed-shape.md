@@ -1,6 +1,6 @@
 # Bug 304: the first SCRAM challenge revealed users that Kafka tools had created
 
-- **Found by** the `groups` tester.
+- **Found by** an independent test.
 - **Symptom:** Unknown users always had 24 bytes of salt and 4,096 iterations.
 - **Cause:** The decoy had the parameters of `vrlog user set`.
 - **Fix:** A keyed hash of the name selects the salt size, alphabet and iteration count from those of the stored credentials.

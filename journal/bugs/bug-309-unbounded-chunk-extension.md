@@ -1,6 +1,6 @@
 # Bug 309: the admin port buffers a chunk extension of any size
 
-- **Found by** the `access` tester.
+- **Found by** an independent test.
 - **Symptom:** one connection without a certificate sent a chunk size line of 1 GiB, and the node's memory grew by as much.
 - **Cause:** `body_limit` counts decoded data only, and the read buffer had no maximum size.
 - **Fix:** the buffer limit of [bug 308](bug-308-http-trailer-aborts-node.md).

@@ -1,6 +1,6 @@
 # Bug 310: a node ignores `user delete` during `node upgrade`
 
-- **Found by** the `access` tester.
+- **Found by** an independent test.
 - **Symptom:** While the successor took 20 s to boot, a deleted user logged in at the predecessor, appended and read.
 - **Cause:** The predecessor stopped receiving metadata when it released the data directory, and served clients until the
   successor had booted.

@@ -1,6 +1,6 @@
 # Bug 311: a booting node serves a user that was deleted while it was down
 
-- **Found by** the `access` tester.
+- **Found by** an independent test.
 - **Symptom:** In 12 of 16 boots, the deleted user logged in, appended and read.
 - **Cause:** Only Metadata requests waited for the control group after a boot. The metadata also counted as current before a
   change of users was published.

@@ -1,6 +1,6 @@
 # Bug 312: a node that has just resumed deletes a topic for a deleted user
 
-- **Found by** the `review` tester.
+- **Found by** an independent test.
 - **Symptom:** After a pause of 3 s, DeleteTopics of a user who had been deleted meanwhile succeeded.
 - **Cause:** Most handlers went on with old rights when the metadata could not be confirmed, and CreateTopics, AlterClientQuotas
   and DeleteGroups did not try.

@@ -1,6 +1,6 @@
 # Bug 315: connections stay in plaintext after `node upgrade` turns on TLS
 
-- **Found by** the `access` tester.
+- **Found by** an independent test.
 - **Symptom:** An open connection fetched records without TLS after two takeovers.
 - **Cause:** The successor did not compare a connection with its own `kafka_security_protocol`.
 - **Fix:** It closes an imported connection that lacks the TLS which it requires.

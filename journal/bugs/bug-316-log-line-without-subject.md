@@ -1,6 +1,6 @@
 # Bug 316: log lines lack their subject
 
-- **Found by** the `access` tester.
+- **Found by** an independent test.
 - **Symptom:** a long `topic.create` was logged without its name, a denied deletion by ID with `topic=""`, and a change during `node
   upgrade` got no response.
 - **Cause:** the sorted arguments were cut as a whole, and only names were logged. The last item has the cause of bug 310.

@@ -1,6 +1,6 @@
 # Bug 320: an ACL request briefly grants what it denies
 
-- **Found by** the `rights` tester.
+- **Found by** an independent test.
 - **Symptom:** After a CreateAcls with a DENY of `payroll` and an ALLOW of `*`, the user read `payroll` in 10 of 10 runs. A crash of the node left the ALLOW
   without the DENY. DeleteAcls had the same gap.
 - **Cause:** Each grant is its own commit, and they ran in the order of their patterns, so a broad ALLOW preceded its exceptions.

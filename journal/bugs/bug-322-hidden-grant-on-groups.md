@@ -1,6 +1,6 @@
 # Bug 322: a grant of `write` on groups is hidden from the ACL requests
 
-- **Found by** the `rights` tester.
+- **Found by** an independent test.
 - **Symptom:** After a DeleteAcls for all of a user's ACLs, DescribeAcls was empty, but the user still described every group.
 - **Cause:** Kafka has no WRITE on groups, so the grant had no ACL. It still implies `describe`.
 - **Fix:** It is listed and deleted as DESCRIBE.

@@ -1,6 +1,6 @@
 # Bug 4001: a following mirror aborts inside librdkafka when source nodes fail
 
-- **Found by** the `clients` tester.
+- **Found by** an independent test.
 - **Symptom:** SIGABRT with `rd_kafka_enq_once_del_source_return: Assertion 'eonce->refcnt > 0' failed`, with librdkafka 2.0.2 and 2.16, when a source
   connection failed while the mirror fetched commits. It was most likely with 60 groups and two of three source nodes down for 8 s.
 - **Cause:** It was first taken for a race. The timeout of `rd_kafka_ListConsumerGroupOffsets` does not end its search for the coordinator. When that succeeds later,

@@ -1,6 +1,6 @@
 # Bugs 4002 and 4202: a mirror copied nothing under a quota, on a slow link or from tiered storage
 
-- **Found by** the `clients` tester, and by reading Kafka 3.6.
+- **Found by** an independent test, and by reading Kafka 3.6.
 - **Symptom:** With a backlog in several partitions and about 1 MiB/s, each session timed out and discarded what it had read.
 - **Cause:** The verification waited behind the readers' prefetch or its throttle, and had a fixed timeout of 5 s. On a slow link, librdkafka also dropped responses of 8 MiB
   after 15 s. Kafka 3.6 and 3.7 cancel a read from tiered storage after `fetch.wait.max.ms`, which was 1 or 50 ms.

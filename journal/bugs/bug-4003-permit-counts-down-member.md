@@ -1,6 +1,6 @@
 # Bug 4003: during a digest mismatch, restart permits counted a member that was down
 
-- **Found by** the `repairs` tester.
+- **Found by** an independent test.
 - **Symptom:** beside one dead member of five, two drains succeeded, and the group lost its majority.
 - **Cause:** a diverged group has no members in sync, so all counted. The fix of [bug 260](bug-260-absent-member-stops-digests.md) lets a mismatch begin beside a dead member.
 - **Fix:** a member that is down does not count.

@@ -1,6 +1,6 @@
 # Bug 4004: beside a hung disk, a failed or cancelled `node upgrade` blocks the old process (partly open)
 
-- **Found by** the `repairs` tester.
+- **Found by** an independent test.
 - **Symptom:** One of a node's two disks hangs.
   1. If it began to hang after the preflight, the successor hung in its boot. The node was down with the replicas of its other disk, and held the restart permit.
   2. If the successor fails to boot or catch up for another reason, the same outage lasts until the disk recovers. The process is alive, so a supervisor restarts nothing.

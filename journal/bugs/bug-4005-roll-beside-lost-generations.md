@@ -1,6 +1,6 @@
 # Bug 4005: members without `peer-generations.frame` deadlock a roll from 1.4.0 (open)
 
-- **Found by** the `repairs` tester.
+- **Found by** an independent test.
 - **Symptom:** In a roll from 1.4.0, two upgraded members of five boot without the file, or one does while another member is down. They stay out of the group until three others
   run 1.5.0, but none of those gets a restart permit. The status and the refusal call the connected members `unreachable or replaced`, also beside a single such member. Only `event=peer_ignored` names the cause.
 - **Cause:** The fix of [bug 110](bug-110-lost-peer-generations.md) makes such a member ignore peers that cannot report their generations, and `find_group_blocker` counts it as not in sync.

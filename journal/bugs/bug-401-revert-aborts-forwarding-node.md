@@ -1,6 +1,6 @@
 # Bug 401: a revert to format 3 aborts a node that forwards appends
 
-- **Found by** the `upgrade` tester.
+- **Found by** an independent test.
 - **Symptom:** under plain load, `upgrade revert` ended up to two of three nodes with `format version=3 cannot hold deadline_ms`.
 - **Cause:** `Route` set the deadline when it queued the request, and `ForwardingQueues` encoded it later, at the level of that
   moment.

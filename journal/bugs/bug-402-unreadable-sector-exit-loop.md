@@ -1,6 +1,6 @@
 # Bug 402: one unreadable sector put a node into an exit loop
 
-**Found by** the `storage` tester. With a bad sector in the last 4 KiB of a segment, each boot ended with a write error.
+**Found by** an independent test. With a bad sector in the last 4 KiB of a segment, each boot ended with a write error.
 
 **Cause.** Linux reads a page before it changes a part of it. The repair took that read error for a failed write.
 

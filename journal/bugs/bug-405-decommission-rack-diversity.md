@@ -1,6 +1,6 @@
 # Bug 405: a decommission without `--force` puts majorities in one rack
 
-- **Found by** the `control` tester.
+- **Found by** an independent test.
 - **Symptom:** Node 3 was decommissioned while the other node of its rack restarted. Then 7 of 13 groups had two of three replicas
   in one rack.
 - **Cause:** The check counted the down node's rack, but the repair did not use that node.
@@ -10,5 +10,5 @@
 - **Cost:** The wait lasts until that node is usable, or has been down for `rereplication_delay`. `node decommission --force`
   skips it.
 
-The `guards` tester found that `--force` also forced the waiting decommissions of other nodes. It now applies to the groups of its own nodes
+An independent test found that `--force` also forced the waiting decommissions of other nodes. It now applies to the groups of its own nodes
 (`tests/process/membership/test_force_of_other_decommission.py`).

@@ -1,6 +1,6 @@
 # Bug 406: one range without a reachable copy blocked all later repairs
 
-**Found by** the `storage` tester. A Fetch failed for 30 s, although a running backup had the records.
+**Found by** an independent test. A Fetch failed for 30 s, although a running backup had the records.
 
 **Cause.** `RecordRepair` always took the first damaged range.
 

@@ -1,6 +1,6 @@
 # Bug 407: a hung disk stopped the freeing of deleted segments on other disks
 
-The `storage` tester found it: the healthy disk filled with 123 MiB of deleted segments.
+An independent test found it: the healthy disk filled with 123 MiB of deleted segments.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # Bug 408: compressed partitions never moved to an added disk
 
-The `storage` tester found it: appends were refused beside an empty disk.
+An independent test found it: appends were refused beside an empty disk.
 
 ## Cause
 

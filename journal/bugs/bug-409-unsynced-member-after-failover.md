@@ -1,6 +1,6 @@
 # Bug 409: A new coordinator never removes a member that has not sent SyncGroup
 
-- **Found by** the `groups` tester.
+- **Found by** an independent test.
 - **Symptom:** The member's heartbeats kept its assignment after a failover, and its partitions went unread.
 - **Cause:** Only the primary knew which members had synced.
 - **Fix:** From format 7, `MemberRecord::is_sync_pending` is replicated. A small `MemberSynced` change resets it before the response.

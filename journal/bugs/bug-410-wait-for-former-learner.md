@@ -1,6 +1,6 @@
 # Bug 410: three intact members wait for a wiped node
 
-The simulator found it (seed 51235), and the `core` tester showed it on real processes. A log ends with an uncommitted reconfiguration from
+The simulator found it (seed 51235), and an independent test showed it on real processes. A log ends with an uncommitted reconfiguration from
 [A, B, C] to [A, C, D]. The move is reverted, all machines reboot, and D is wiped. The members wait for a report from D, which has no replica.
 **It is open**, and `attest-disk` ends the wait. `RevertedMove.RebootedMembersServeWithoutFormerLearner` shows it.
 

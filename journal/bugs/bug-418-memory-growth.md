@@ -1,6 +1,6 @@
 # Bug 418: resident memory grows for an hour (open; no leak found)
 
-- **Found by** the soaks of 1.2.3, and again by the `endurance` tester: a node that never restarted grew from 67 to 95 MB of RSS in an hour.
+- **Found by** the soaks of 1.2.3, and again by an independent test: a node that never restarted grew from 67 to 95 MB of RSS in an hour.
 - **Method:** Five nodes with two shards ran under client load, with the events below. Two never restarted. One of them ran under heaptrack,
   from which each allocation site's lowest live size in each interval was taken. The other logged `mallinfo2` every 5 s.
 
@@ -17,7 +17,7 @@
 In the second run the traced node was the control primary for the last 6 minutes.
 
 - **Cause:** The sites that grew most have limits, which take long to reach:
-  - the entry cache, 16 MiB for each shard, which is most of the first run's live heap. The tester used that default, and the soak uses 256 KiB;
+  - the entry cache, 16 MiB for each shard, which is most of the first run's live heap. The test used that default, and the soak uses 256 KiB;
   - `TopicNameHistory`, with 4,096 unused names (0.4 MiB here), and `Lineage`, with 512 view starts for each replica (0.2 MiB);
   - `OriginTable`, with 1,024 client IDs for each partition, or 65,536 on its primary (0.5 MiB).
 
@@ -29,5 +29,5 @@ In the second run the traced node was the control primary for the last 6 minutes
 
 ## Inodes
 
-The tester's restarted nodes also gained inodes. Some were [leaked](bug-528-orphaned-saved-pages.md), and some were
+The test's restarted nodes also gained inodes. Some were [leaked](bug-528-orphaned-saved-pages.md), and some were
 [archives](bug-529-archives-accumulate.md). Each boot also starts a new segment in every partition that is then written, and it stays until it expires.

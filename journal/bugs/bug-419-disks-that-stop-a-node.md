@@ -6,7 +6,7 @@
 of its own. A disk that has not answered `disk_failure_timeout` after another one has counts as failed. The test is
 `tests/process/disks/test_boot_with_hung_disk.py`. The cost is one sync for each disk and boot. A disk that begins to hang after this probe still blocks the boot, and the preflight of `node upgrade` reads every disk.
 
-The `blocks` tester found that the check of optional mounts read the first disk before the probe. It now follows it (`tests/process/disks/test_boot_with_hung_reads.py`).
+An independent test found that the check of optional mounts read the first disk before the probe. It now follows it (`tests/process/disks/test_boot_with_hung_reads.py`).
 
 **A hung target of a move** can stall the source's other replicas until `disk_failure_timeout`, because the closed replica's entries hold their space in the
 WAL. This is open, and no fix was tried. `ReplicaMove` could cancel its step `kWritingTarget` once that WAL is nearly full. But under

@@ -12,7 +12,7 @@
 - **Kept:** the index of a damaged file gets a point at the next intact block, since a read otherwise starts before the damage. And two replicas
   whose last record is damaged on both now compare as unknown, as one with local damage always did.
 - **Test:** `tests/process/damage/test_move_with_lost_range.py` has the expected failures, for both layouts.
-- **Also tried and undone:** the check before a removal skipped such a range too. The `blocks` tester twice made a recoverable range count as lost, and the move
+- **Also tried and undone:** the check before a removal skipped such a range too. An independent test twice made a recoverable range count as lost, and the move
   then deleted its last bytes. That is worse than the wait, so a move still waits. A fix must first archive the departing replica.
 - **Open:** a replica whose own damage directly follows a lost range does not repair it, because the two ranges merge and a repair starts at the front.
 

@@ -1,6 +1,6 @@
 # Bug 421: a short outage between racks deadlocks every WAL
 
-- **Found by** the `core` tester.
+- **Found by** an independent test.
 - **Symptom:** three racks lost each other for 2 s while 30 partitions of five replicas got one batch of 11 MB each. All groups
   stayed unavailable, also after a restart.
 - **Cause:** only primaries observed the limit on unapplied bytes. Each ring filled with entries that had two copies, none had

@@ -1,6 +1,6 @@
 # Bug 422: partitions without a majority stop the other groups of their primary
 
-- **Found by** the `core` tester.
+- **Found by** an independent test.
 - **Symptom:** node 1 led 60 partitions whose backups fell silent with one batch of 1 MB each in flight. A healthy partition and
   the control group accepted nothing until those nodes returned.
 - **Cause:** `ShardStore::is_backlogged` admitted proposals up to three eighths of the WAL, and above that blocked every group for

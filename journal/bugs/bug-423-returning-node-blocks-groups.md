@@ -1,6 +1,6 @@
 # Bug 423: a node that returns from a partition takes back healthy groups, and stops them
 
-- **Found by** the `core` tester.
+- **Found by** an independent test.
 - **Symptom:** node 1 was cut off with five batches of 11 MB in flight. It returned, led the control group and a healthy partition
   again, and both accepted nothing while its other replicas caught up.
 - **Cause:** that of [bug 422](bug-422-stalled-groups-block-others.md). The abandoned entries stay unapplied until the state

@@ -1,6 +1,6 @@
 # Bug 424: a superseded move deletes its learners, and then commits them as members
 
-- **Found by** the `core` tester.
+- **Found by** an independent test.
 - **Symptom:** a move to [1,4,5] was proposed while one backup was down and the other in a state transfer. Two more moves dropped
   4 and 5, which deleted their replicas. The first move then committed, and the partition never served again.
 - **Cause:** a dropped replica was deleted after 3 s of `StartView::is_serving`. That flag counts a backup in a state transfer as

@@ -1,6 +1,6 @@
 # Bug 425: a node that was down during a revert to format 3 aborts every control primary
 
-- **Found by** the `review` tester.
+- **Found by** an independent test.
 - **Symptom:** when the node started, one control primary after the other ended with `format version=3 cannot hold
   min_leader_epoch`.
 - **Cause:** the revert's own delta held copies of the topics with that field. A node that lacked only this delta was sent it at

@@ -1,6 +1,6 @@
 # Bug 426: an OffsetDelete in progress during a revert to format 4 aborts its node
 
-- **Found by** the `review` tester.
+- **Found by** an independent test.
 - **Symptom:** the node ended with `format version=4 cannot hold a variant alternative`.
 - **Cause:** the handler checked the format once. The query was encoded a round trip later, after the coordinator had supplied a
   fencing token.

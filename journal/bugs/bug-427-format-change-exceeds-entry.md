@@ -1,6 +1,6 @@
 # Bug 427: with many topics, finalize and revert end the control primary
 
-- **Found by** the `review` tester.
+- **Found by** an independent test.
 - **Symptom:** with 5,000 topics and a WAL of 12 MiB, each attempt ended a control primary with status 78 and the advice to empty
   its disk.
 - **Cause:** the change was one delta with every topic, and `ClusterView::change_metadata` split only assignments.

@@ -1,6 +1,6 @@
 # Bug 428: recover-metadata aborted its node beside an older control node
 
-The `review` tester found it on real processes.
+An independent test found it on real processes.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # Bug 429: one large CreateTopics deposes each control primary
 
-- **Found by** the `public` tester.
+- **Found by** an independent test.
 - **Symptom:** 2,000 topics in one request caused 12 to 20 control failovers and over 21,000 view changes.
 - **Cause:** all changes were submitted at once. The primary ran them without a pause and fell silent, and its successor got the same
   backlog.

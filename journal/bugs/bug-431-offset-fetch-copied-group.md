@@ -1,6 +1,6 @@
 # Bug 431: each OffsetFetch copied its whole group
 
-- **Found by** the `public` tester.
+- **Found by** an independent test.
 - **Symptom:** 500 consumers that each fetched two offsets took 1.1 GiB, and caused view changes.
 - **Cause:** The coordinator returned all offsets of the group, and the requesting node selected from them.
 - **Fix:** From format 7 the query names the partition indexes. It names no topics, because a node with an outdated topic ID would then miss

@@ -1,6 +1,6 @@
 # Bug 433: a group of five started no view although one member reached a majority
 
-- **Found by** the `core` tester.
+- **Found by** an independent test.
 - **Symptom:** Two members were down, and two others could not reach each other. No view started, and the status called the disks of those two possible old copies.
 - **Cause:** A vote counts toward 3 of 5 only after its sender has seen a member other than the primary in the view. Without a link to one, the
   voter lowered the vote's scope, which the status took for a missing proof.

@@ -1,6 +1,6 @@
 # Bug 434: a drained member and a full disk refuse appends
 
-- **Found by** the `core` tester.
+- **Found by** an independent test.
 - **Symptom:** after `node drain 2`, a full disk on node 3 caused `KAFKA_STORAGE_ERROR`, although nodes 1 and 2 had space.
 - **Cause:** `depends_on_full_peer` and `is_saving_space` counted the members that are willing to lead.
 - **Fix:** both also count a member that can acknowledge, has space and is not far behind. Without the last condition, a member in

@@ -1,6 +1,6 @@
 # Bug 435: groups newer than the backup never resumed
 
-The `recovery` tester found it: after a restore of two nodes of three, a later topic and `__consumer_offsets` stayed unavailable,
+An independent test found it: after a restore of two nodes of three, a later topic and `__consumer_offsets` stayed unavailable,
 although the third node had everything.
 
 ## Cause
@@ -23,7 +23,7 @@ a loss that nobody has seen.
 
 | Found by | Symptom | Fix |
 |---|---|---|
-| The `failover` tester | `tar -x` or `cp -a` over the data directory left the directories of newer replicas. Without a durable record they waited for a primary, and the command ignored them. One without an assignment kept its node unready. | The command makes each an archive once the node has registered, unless a primary serves. The replica then starts as one that the backup lacks. |
+| An independent test | `tar -x` or `cp -a` over the data directory left the directories of newer replicas. Without a durable record they waited for a primary, and the command ignored them. One without an assignment kept its node unready. | The command makes each an archive once the node has registered, unless a primary serves. The replica then starts as one that the backup lacks. |
 | A test of restores | A sealed partition never served reads again. | The learner of a sealed group can be confirmed like any other. It keeps the seal. |
 
 A durable record that damage has destroyed looks the same as a leftover, and salvage cannot read an archive. [Bug 161](bug-161-confirm-restore-archives-damaged-replica.md) therefore limits the archiving. Nothing is deleted,

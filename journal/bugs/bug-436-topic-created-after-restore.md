@@ -1,6 +1,6 @@
 # Bug 436: a topic created just after confirm-restore never had a primary
 
-The `recovery` tester found it, with a `topic create` that was retrying during the restore.
+An independent test found it, with a `topic create` that was retrying during the restore.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # Bug 437: a group restored to before a change of its members
 
-The `recovery` tester found it: the group never resumed after a move, and never changed its members again after a replaced disk.
+An independent test found it: the group never resumed after a move, and never changed its members again after a replaced disk.
 
 ## Cause
 
@@ -27,9 +27,9 @@ member that starts later than that still stops at a fork and keeps its records.
 
 | Found by | Symptom | Fix |
 |---|---|---|
-| `test_restore_runbook.py`, and the `backups` tester | Confirming the control nodes revived a partition that had left them. Both groups acknowledged the same offsets. | A confirmed replica votes only after its process has registered, which a control group with outdated metadata defers. |
+| `test_restore_runbook.py`, and an independent test | Confirming the control nodes revived a partition that had left them. Both groups acknowledged the same offsets. | A confirmed replica votes only after its process has registered, which a control group with outdated metadata defers. |
 | The same | The revived group's leader epoch hid the real primary, which then climbed toward it by one reconfiguration each. | The primary jumps to a view of that number. |
-| The `backups` tester | After every member had left, the partition resumed without the last records of the backup, because the stored commit point trailed them. Their copies were deleted. | A former member commits its whole log once every present member has shown that it lacks the later epoch. |
+| An independent test | After every member had left, the partition resumed without the last records of the backup, because the stored commit point trailed them. Their copies were deleted. | A former member commits its whole log once every present member has shown that it lacks the later epoch. |
 
 A copy still resumes if every node that knows of the move is down. If some members stayed, a former one supplies only what it knew to be committed.
 The control group's own move is bug 462.

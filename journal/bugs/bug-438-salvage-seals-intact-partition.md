@@ -1,6 +1,6 @@
 # Bug 438: salvage sealed a partition whose majority was intact
 
-The `recovery` tester found it on real processes.
+An independent test found it on real processes.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # Bugs 439 and 440: an intact disk counts as restored after its node has booted on another
 
-The `disks` and `recovery` testers found them. A node boots once on empty mount points (439) or on a backup (440), and registers. That retires its
+Two independent tests found them. A node boots once on empty mount points (439) or on a backup (440), and registers. That retires its
 disks. When they are back, they count as restored, and a group with two such members waits for `confirm-restore`. Nothing is lost.
 
 ## What is fixed

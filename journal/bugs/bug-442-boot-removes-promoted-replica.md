@@ -1,6 +1,6 @@
 # Bug 442: a boot removed the current member of a group and kept its predecessor
 
-- **Found by** the `disks` tester.
+- **Found by** an independent test.
 - **Symptom:** A disk failed, and its replicas were refilled on another. The node stopped just before it recorded their promotion, and all machines
   rebooted with every disk intact. The groups waited for `attest-disk`.
 - **Cause:** Of two replicas, the boot kept the member of the newest membership that this node had recorded. The peers had left that membership.

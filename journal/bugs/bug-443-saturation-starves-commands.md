@@ -1,6 +1,6 @@
 # Bug 443: producers that saturate a partition hold off its retention
 
-- **Found by** the `review` tester.
+- **Found by** an independent test.
 - **Symptom:** under eight pipelining producers, retention paused for 11 s, and the partition held 2.8 GiB with a limit of 32 MiB.
 - **Cause:** the state machine and `PrimaryReconciler` proposed only if the pipeline had space at a tick, and waiting requests
   took all space as soon as it was free.

@@ -1,6 +1,6 @@
 # Bug 446: `node.attest_disk` with many IDs blocks the node
 
-- **Found by** the `access` tester.
+- **Found by** an independent test.
 - **Symptom:** 100,000 unregistered IDs stopped the node for over 60 s.
 - **Cause:** each unreachable node costs one pass over all pending calls.
 - **Fix:** more than 2,000 IDs are refused before any call.

@@ -1,6 +1,6 @@
 # Bug 447: a mirror without `--follow` never ends when its source dies
 
-- **Found by** the `mirror` tester.
+- **Found by** an independent test.
 - **Symptom:** it still ran 60 s after the kill, with `--timeout=5s`.
 - **Cause:** an empty read counted as success, and the timeout was checked only after a failed session.
 - **Fix:** a copier fails after `--timeout` without a read. The ends to reach are now listed with `read_uncommitted`: an open transaction

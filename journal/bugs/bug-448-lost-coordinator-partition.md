@@ -15,7 +15,7 @@ Otherwise a forced decommission abandons the replica of a node that is down, whi
 members are no majority, the control group assigns new ones in a later epoch. Their nodes find that no copy has reached that epoch, as in bug 437,
 and resume from the survivor after `confirm-restore`. That second step keeps a `--force` that was meant for rack diversity from accepting a loss.
 
-The `blocks` tester found two dead ends in that: one lost node decommissioned and the other emptied, and a last survivor that dies too.
+An independent test found two dead ends in that: one lost node decommissioned and the other emptied, and a last survivor that dies too.
 A node that has only a learner now counts as lost as well. A survivor that runs 1.4.0 cannot take part until it is upgraded.
 
 ## Test

@@ -1,6 +1,6 @@
 # Bug 452: a following mirror stops copying commits after a source node dies
 
-- **Found by** the `lastcopy` tester.
+- **Found by** an independent test.
 - **Symptom:** records were copied, but no commit for 150 s; `problem` named a timeout of ListGroups.
 - **Cause:** librdkafka keeps asking a broker that it once knew, and the mirror retried with the same handle.
 - **Fix:** each failed pass creates a new handle, which replaces the old one if it reaches the source. A new handle

@@ -1,6 +1,6 @@
 # Bug 453: OffsetFetch fails in a mixed cluster without a control quorum
 
-- **Found by** the `sequence` tester.
+- **Found by** an independent test.
 - **Symptom:** a forwarding node answered COORDINATOR_LOAD_IN_PROGRESS for a live topic.
 - **Cause:** the fix of bug 103 refuses while a commit names an unknown topic that is not marked as deleted, and a coordinator of 1.4.0
   marks none.

@@ -1,6 +1,6 @@
 # Bug 454: older releases boot a directory with overflow files and ignore them
 
-- **Found by** the `history` tester, in a campaign with mixed releases and power losses.
+- **Found by** an independent test, in a campaign with mixed releases and power losses.
 - **Symptom:** all machines rebooted, and one was started by hand on 1.4.0 while it had an overflow file. It had holes in six logs, and
   three partitions stayed unavailable until it ran 1.5.0 again.
 - **Cause:** the fix of [421](bug-421-wal-deadlock.md) added a stored form at every format, and only `node upgrade` checked for it.

@@ -1,6 +1,6 @@
 # Bug 455: the WALs still deadlock if the disks are full too
 
-- **Found by** the `history` tester.
+- **Found by** an independent test.
 - **Symptom:** the trigger of 421 on five nodes whose disks filled during the outage, or had 40 MiB available. The control group had no
   quorum, other topics served no reads, and `topic delete --purge` failed, also after a restart.
 - **Cause:** backups stored entries until their rings were full. Without disk space, neither an overflow file nor a checkpoint frees a ring,
@@ -18,4 +18,4 @@
   expected failure those are at least 55 MB, against five eighths of a 32 MiB ring and 32 MiB of such a reserve. Any program can also take a released reserve.
 - **Test:** `tests/process/disks/test_full_wals_on_full_disks.py`.
 - **Cost:** on a disk with less available space than its rings hold, a backup can defer an entry until a checkpoint or an overflow, which
-  lowers the throughput. This was not measured. In the tester's two cases, the control quorum was back within 24 s of the script's start.
+  lowers the throughput. This was not measured. In the test's two cases, the control quorum was back within 24 s of the script's start.

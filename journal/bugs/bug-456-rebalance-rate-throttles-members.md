@@ -1,6 +1,6 @@
 # Bug 456: the rate of a rebalance throttles the catch-up of members
 
-- **Found by** the `history` tester.
+- **Found by** an independent test.
 - **Symptom:** during a paused rebalance at 1 MiB/s, a backup of a partition that did not move returned 60 MB behind, and then the primary
   died. The partition took no append for 52 s.
 - **Cause:** the rebalance's rate replaced `transfer_rate` in the one limiter of each shard, for every transfer and repair.

@@ -1,6 +1,6 @@
 # Bug 457: after a view change, a replica never leaves its full disk
 
-- **Found by** the `history` tester.
+- **Found by** an independent test.
 - **Symptom:** a backup missed appends on a full disk, and then its node or the primary restarted. It stayed in the view change for all of
   60 s, although the node's other disk had 372 MiB available.
 - **Cause:** only a replica that had adopted the current view could move. That took a state transfer, and the transfer needed the space that

@@ -1,6 +1,6 @@
 # Bug 458: one failed link to the control primary stops partitions and groups
 
-- **Found by** the `javaclient` tester.
+- **Found by** an independent test.
 - **Symptom:** Node 2 kept leading with node 3, but clients were sent to node 1, which could not reach it. A Java producer got no
   acknowledgement for 53 s, until the run ended.
 - **Cause:** Node 1, the control primary, reported node 2 as down. The choice of a substitute assumed that a view change follows.

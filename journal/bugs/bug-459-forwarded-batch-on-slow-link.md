@@ -1,6 +1,6 @@
 # Bug 459: a large forwarded batch without idempotence is never acknowledged on a slow link
 
-- **Found by** the `operator` tester.
+- **Found by** an independent test.
 - **Symptom:** At 10 Mbit/s, 13 of 13 attempts to append 1 MB through a backup got `REQUEST_TIMED_OUT`.
 - **Cause:** The batch had to reach the primary within `failure_timeout`, whatever its size.
 - **Fix:** A batch whose order the partition checks, as from format 7, gets 4 us more for each byte.

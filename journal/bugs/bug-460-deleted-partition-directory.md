@@ -1,6 +1,6 @@
 # Bug 460: a deleted partition directory is not repaired
 
-- **Found by** the `history` tester.
+- **Found by** an independent test.
 - **Symptom:** after `segments/` was deleted below a running primary, fetches failed although two replicas were intact. At the next checkpoint the node exited.
 - **Cause:** only a boot or a new segment created the directory.
 - **Fix:** `sync_segment_directory` creates it again, durably. Repairs, the writer, deletions and checkpoint files use it, so a missing directory is

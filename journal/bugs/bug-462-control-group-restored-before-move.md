@@ -1,6 +1,6 @@
 # Bug 462: a control majority restored to before `cluster set-control-nodes`
 
-The `backups` tester found it while testing the fix of bug 437: the control group never resumed, although a member had the whole log.
+An independent test found it while testing the fix of bug 437: the control group never resumed, although a member had the whole log.
 
 ## Cause
 
@@ -16,7 +16,7 @@ behind that hint cannot revive its own epoch, which the refusal was for. If the 
 I rejected a learner that is created from the contacts alone. They have no incarnations and no epoch, so it could not take its member's place. Copying without the command
 was rejected too: a node's metadata would then change before any control primary has checked its disk.
 
-The `upkeep` tester found a gap: the only node with the newer metadata had joined after the backup, so it was neither a control node nor in the restored metadata, and was never asked.
+An independent test found a gap: the only node with the newer metadata had joined after the backup, so it was neither a control node nor in the restored metadata, and was never asked.
 The command now also asks the nodes whose addresses it has learned and that its metadata lacks.
 
 ## Test

@@ -1,6 +1,6 @@
 # Bug 463: a healthy cluster refuses batches above 64 client IDs
 
-- **Found by** the `origins` tester.
+- **Found by** an independent test.
 - **Symptom:** 100 KafkaJS producers with different client IDs needed 705 retries for 800 calls, and 4 of 8 sends of a kafka-python producer
   failed.
 - **Cause:** `OriginTable` ([bug 204](bug-204-two-connections-order.md)) had 64 rows, and applied the merged older ones to every client. The

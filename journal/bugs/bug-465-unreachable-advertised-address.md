@@ -1,6 +1,6 @@
 # Bug 465: `node upgrade` applies an unreachable peer address
 
-- **Found by** the `operator` tester.
+- **Found by** an independent test.
 - **Symptom:** The upgrade of node 1 succeeded with a wrong `peer_advertised_address`. It became the control primary again, node 2 could not
   register, and the upgrade that would correct the address got no permit because node 2 was down.
 - **Cause:** The successor catches up over connections that it opens itself, and the preflight probed only the old address.

@@ -1,6 +1,6 @@
 # Bug 468: KafkaJS producers append nothing while their single leader is cut off
 
-- **Found by** the `groups` tester. The first fix of [bug 148](bug-148-kafkajs-drops-retried-partition.md) caused it.
+- **Found by** an independent test. The first fix of [bug 148](bug-148-kafkajs-drops-retried-partition.md) caused it.
 - **Symptom:** node 1 lost its peer links. The producers whose client ID selects it had no successful `send()` in 90 s.
 - **Cause:** such a producer is connected only to its leader, and that node kept naming itself. Without idempotence it did not even get that answer: a refused
   batch closes the connection, so the Metadata request that follows failed, and the retry used the old leader.

@@ -1,6 +1,6 @@
 # Bug 473: a node with a stalled disk kept leading its idle partitions
 
-- **Found by** the `endurance` tester.
+- **Found by** an independent test.
 - **Symptom:** every append to such a partition timed out for as long as the disk stalled.
 - **Cause:** a replica detects a stall by its own writes. Once other groups had filled the WAL queue, the primary admitted no
   request, and so never had a write.

@@ -1,6 +1,6 @@
 # Bug 474: after a stall of all disks, a node failed each disk that resumed later than another
 
-- **Found by** the `endurance` tester.
+- **Found by** an independent test.
 - **Symptom:** a gap of 200 ms after a stall of 35 s failed one disk of every node, and partitions were unavailable until restarts.
 - **Cause:** the common stall counted toward `disk_failure_timeout`. It only postponed the check.
 - **Fix:** only the ticks in which a disk works count.
@@ -9,7 +9,7 @@
 
 ## Idle disks
 
-- **Found by** the `stalls` tester, in a test of that fix.
+- **Found by** an independent test, in a test of that fix.
 - **Symptom:** a stall of all disks for 40 s still failed disks on every node, if one shard had no write on one disk.
 - **Cause:** each shard counted a disk on which it had no pending write as working.
 - **Fix:** once a second while one of its writes stalls, a shard rewrites its own record on each disk without a pending write.

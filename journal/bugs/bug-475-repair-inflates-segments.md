@@ -1,6 +1,6 @@
 # Bug 475: missing segments were repaired uncompressed, and the repair filled the disk
 
-- **Found by** the `endurance` tester.
+- **Found by** an independent test.
 - **Symptom:** 8.9 MB of lost segments became one file of 144 MB, and the repair continued below `min_free_space`.
 - **Cause:** the offsets below the first file became one segment of layout 1. A lost file behind one of an older layout was
   repaired into that one. No repair checked the disk's space.
@@ -13,7 +13,7 @@
 
 The first fix also refused to extend a file on a full disk. That part is undone, because it was worse than the bug.
 
-- **Found by** the `stalls` tester.
+- **Found by** an independent test.
 - **Symptom:** with all disks below `min_free_space`, a primary with one missing or truncated segment served none of that
   segment's records, although both backups had them. Release 1.4.0 repairs the file and serves.
 - **Cause:** only the repair makes those records readable: damage causes no handover, and all members were equally full.

@@ -1,6 +1,6 @@
 # Bug 477: a failed upgrade from 1.4.0 leaves the node down
 
-- **Found by** the `failover` tester.
+- **Found by** an independent test.
 - **Symptom:** three nodes of five paused during a takeover, under large batches. The successor did not catch up, 1.4.0 refused
   the directory, and the node had no process.
 - **Cause:** the successor had written an overflow file ([421](bug-421-wal-deadlock.md)) and its

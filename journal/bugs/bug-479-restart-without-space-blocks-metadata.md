@@ -1,6 +1,6 @@
 # Bug 479: with no free byte, a node applies no more metadata
 
-- **Found by** the `stalls` tester. Release 1.4.0 has it too.
+- **Found by** an independent test. Release 1.4.0 has it too.
 - **Trigger:** another program takes every freed block of three disks (`keep_disks_full`), and each node is killed and started.
 - **Symptom:** in 8 of 11 runs, one to three nodes kept the segments of a purged topic and an old `metadata_version`. With a
   majority of such nodes, `topic delete --purge` fails. They continue once the operator frees space. Without the restarts: 0 of 3.

@@ -19,7 +19,7 @@ In seeds 1070099 and 2013150 a node has rebooted while another member has lost i
 - **Fix:** An inspection uses the build of the last boot.
 - **Test:** With only the changes of the simulator, both seeds pass at `356e3235`. Seed 1081112 still fails, as it should.
 - Seed 2013150 also showed that a simulated successor never accepted clients if its predecessor was killed during the takeover. It now does.
-- **Undone:** An operator that also attests in the wait of bug 410 passed the other two seeds. The `pages` tester found that check weaker, so such seeds still fail.
+- **Undone:** An operator that also attests in the wait of bug 410 passed the other two seeds. An independent test found that check weaker, so such seeds still fail.
 
 ## Release 1.5.0
 

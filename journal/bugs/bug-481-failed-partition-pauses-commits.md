@@ -6,5 +6,5 @@
 - **Fix:** a failed comparison suspends the unavailable topics within the session. Ending it would have stopped their available partitions too.
 - **Test:** `tests/process/mirror/test_failed_partition_pauses_commits.py`.
 - **Cost:** a failed comparison probes each topic, and the topic's return starts a new session. Its own commits and settings still wait.
-- **Second fix:** the `failback` tester promoted a suspended topic. Its copiers, which run until the session ends, added it to the status again, and its
+- **Second fix:** an independent test promoted a suspended topic. Its copiers, which run until the session ends, added it to the status again, and its
   end offset stayed in `lag` until a restart. Reports now omit each removed topic.

@@ -1,6 +1,6 @@
 # Bug 485: `node upgrade` ends a drain
 
-- **Found by** the `rollback` tester.
+- **Found by** an independent test.
 - **Symptom:** a roll reaches a drained node before its machine is rebooted. A second member can then be drained too, and the two reboots leave no majority. No record is lost.
 - **Cause:** the registration of any new process ends a drain, also that of a takeover, and `has_permit_ended` then releases the permit.
 - **Fix:** a registration keeps the drain while the node holds the permit of an upgrade, which also covers the return after a failed takeover.

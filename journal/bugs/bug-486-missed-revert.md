@@ -1,6 +1,6 @@
 # Bug 486: a node that missed a revert could not talk to peers that were rolled back
 
-- **Found by** the `racks` tester.
+- **Found by** an independent test.
 - **Symptom:** Node 3 was down during a revert from 7 to 6, and nodes 1 and 2 returned to 1.4.0. If node 1 then failed or rebooted, nothing was served
   although node 3 ran. Its peers logged `invalid_peer_frame`.
 - **Cause:** Node 3 sent every frame at format 7, and learned of the revert only from the control group, which needed its vote.
@@ -11,4 +11,4 @@
   view changes. Copying the peer's metadata needs an operation that 1.4.0 lacks.
 - **Test:** `tests/process/upgrades/test_missed_revert_beside_rolled_back_peers.py`.
 - **Cost:** One call for each connection of such a peer.
-- **Second fix:** The `growth` tester showed that a peer which had joined meanwhile was not asked. It now is. Only that tester's script covers this case.
+- **Second fix:** An independent test showed that a peer which had joined meanwhile was not asked. It now is. Only that test's script covers this case.

@@ -1,6 +1,6 @@
 # Bugs 4950 and 5951: a roll-back does not return a node
 
-- **Found by** an independent tester, on real processes.
+- **Found by** an independent test, on real processes.
 - **Symptom of 4950:** after `node upgrade` to the roll's release on a checked node, the roll-back waited forever with "its previous binary has been replaced".
   The same followed when an upgraded node got a third build by hand and the roll was resumed.
 - **Symptom of 5951:** after a repeated `upgrade start`, the roll-back completed without the nodes that the first roll had upgraded.

@@ -1,6 +1,6 @@
 # Bug 499: a coordinator error of OffsetFetch ended the mirror with SIGSEGV
 
-- **Found by** the `clients` tester.
+- **Found by** an independent test.
 - **Symptom:** The source answered one OffsetFetch with `NOT_COORDINATOR` or `COORDINATOR_NOT_AVAILABLE` for the whole response, and the mirror
   died without a message, with librdkafka 2.0.2 and 2.16. A vrlog source answers so when a coordinator partition has no primary for `request_hold_timeout`.
 - **Cause:** librdkafka then asks the handle's consumer group to find its coordinator again. The source client had no `group.id`, so that pointer was null.

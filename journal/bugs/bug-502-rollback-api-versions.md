@@ -1,6 +1,6 @@
 # Bug 502: A rollback fails the next request of current clients
 
-- **Found by** the `upgrade` tester.
+- **Found by** an independent test.
 - **Symptom:** After a rollback to 1.3.0, librdkafka 2.16 sent ListOffsets of version 7, and the node closed the connection.
 - **Cause:** ApiVersions advertised the versions of the running build, and a connection outlives its process.
 - **Fix:** One table limits the versions by the format floor. A takeover closes a connection that negotiated before a revert withdrew

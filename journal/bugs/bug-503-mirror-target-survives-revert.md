@@ -1,6 +1,6 @@
 # Bug 503: a mirror target passes the check of a revert
 
-- **Found by** the `upgrade` tester.
+- **Found by** an independent test.
 - **Symptom:** a mirror target was deleted, the cluster reverted to format 4, and the topic restored. 1.3.0 then stored a
   producer's records in it.
 - **Cause:** deleted topics do not block a revert, and `topic undelete` checked nothing. `revert --topic` skipped the check

@@ -1,6 +1,6 @@
 # Bug 504: salvage stopped at a record above a lowered max.message.bytes
 
-The `backup` tester found it on real processes.
+An independent test found it on real processes.
 
 ## Cause
 

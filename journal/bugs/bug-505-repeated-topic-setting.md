@@ -1,6 +1,6 @@
 # Bug 505: CreateTopics accepts a setting that is named twice
 
-- **Found by** the `groups` tester.
+- **Found by** an independent test.
 - **Symptom:** `retention.ms=-1` and `retention.ms=1000` created the topic with 1000.
 - **Cause:** only the requests that alter settings had the check.
 - **Fix:** CreateTopics gives the same refusal.

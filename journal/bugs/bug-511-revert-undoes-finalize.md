@@ -1,6 +1,6 @@
 # Bug 511: One `upgrade revert` does not undo one `upgrade finalize`
 
-- **Found by** the release checks, and for single topics by the `operator` tester.
+- **Found by** the release checks, and for single topics by an independent test.
 - **Symptom:** After a finalize from format 4 to 6, a revert ended at format 5 with status 0, and 1.3.0 refused the disk.
 - **Cause:** A finalize can skip formats, but a revert went back exactly one.
 - **Fix:** A revert passes through any number of formats. Its default is the cluster's level for a topic that is above it, and otherwise

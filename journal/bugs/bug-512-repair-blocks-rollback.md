@@ -1,6 +1,6 @@
 # Bug 512: after an accepted revert, 1.3.0 refuses a node that repaired a segment
 
-- **Found by** the `review` tester.
+- **Found by** an independent test.
 - **Symptom:** a node lost the first compact segment after a revert from format 6 and repaired it. The revert to format 4
   succeeded, but the preflight of 1.3.0 failed with `has segment layout=3`.
 - **Cause:** a missing file appears as a truncated predecessor, so the records were repaired into the compressed file. A revert

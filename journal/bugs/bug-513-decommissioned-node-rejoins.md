@@ -1,6 +1,6 @@
 # Bug 513: a decommissioned node with a failed disk rejoined
 
-The `disks` tester found it: the node became active, and got replicas of the next topic.
+An independent test found it: the node became active, and got replicas of the next topic.
 
 ## Cause
 

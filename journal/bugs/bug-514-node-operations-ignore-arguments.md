@@ -1,6 +1,6 @@
 # Bug 514: node.confirm_restore ignored dry_run
 
-The `recovery` tester found it on real processes.
+An independent test found it on real processes.
 
 ## Cause
 

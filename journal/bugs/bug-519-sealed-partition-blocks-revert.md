@@ -1,6 +1,6 @@
 # Bug 519: A revert beside a sealed partition starts and never ends
 
-- **Found by** the `operator` tester.
+- **Found by** an independent test.
 - **Symptom:** After a control failover, `upgrade revert` lowered all topics and waited for its whole timeout, without naming the partition.
 - **Cause:** The refusal needed the group's last report, which only the former control primary had.
 - **Fix:** A group without a report counts as having its topic's format.

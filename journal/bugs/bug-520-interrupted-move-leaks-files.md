@@ -1,6 +1,6 @@
 # Bug 520: an interrupted move between disks leaks its partial copy
 
-- **Found by** the `history` tester.
+- **Found by** an independent test.
 - **Symptom:** a node was killed during a move and booted without the source disk. The target's `incoming/` kept its 28 MB through the
   refill and another restart.
 - **Cause:** only the end of the move or the removal of the replica deleted that directory, and the refill keeps the placeholder's

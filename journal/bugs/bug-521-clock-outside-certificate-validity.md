@@ -1,6 +1,6 @@
 # Bug 521: the guarantee about wrong clocks omits certificates
 
-- **Found by** the `history` tester.
+- **Found by** an independent test.
 - **Symptom:** a node of a new secure cluster restarted with its clock two hours behind, and refused to boot: `certificate is not yet
   valid`.
 - **Cause:** TLS compares a certificate's validity with the wall clock, while docs/guarantees.md promised service with any clock.

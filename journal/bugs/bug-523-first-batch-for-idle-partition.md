@@ -1,6 +1,6 @@
 # Bug 523: a roll fails a connection's first batch for an idle partition
 
-- **Found by** the `origins` tester.
+- **Found by** an independent test.
 - **Symptom:** The batch gets `REQUEST_TIMED_OUT`, although its client ID used another node only long before the connection opened.
 - **Cause,** by reading: A new primary resumes the log time at the last entry. The check of [bug 204](bug-204-two-connections-order.md)
   subtracts the connection's age from it, and gets a time before the old batch.

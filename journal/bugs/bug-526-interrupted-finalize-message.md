@@ -1,6 +1,6 @@
 # Bug 526: a finalize that a failover interrupted blamed a later change
 
-- **Found by** the `groups` tester.
+- **Found by** an independent test.
 - **Symptom:** After a failover of the control group between two parts of a large finalize, the command failed with "a later change has ended the finalize".
 - **Cause:** That failover and a revert of some topics leave the same metadata, and a poll must not undo the revert (bug 214).
 - **Fix:** The error names both causes, and says that running the command again completes it.

@@ -1,6 +1,6 @@
 # Bug 529: archives accumulate when failed disks return (open)
 
-- **Found by** the `endurance` tester, on a node with two disks.
+- **Found by** an independent test, on a node with two disks.
 - **Symptom:** Disk use grows with the returns of a failed disk, until an operator deletes the [archives](../../docs/operating/forks.md#archives).
 - **Cause:** The returning disk has replicas that were refilled on another. `find_superseded_replicas` archives each one unless it can show that
   it was replaced or is an empty learner. Nothing deletes an archive.

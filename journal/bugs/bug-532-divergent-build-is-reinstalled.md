@@ -1,12 +1,12 @@
 # Bug 532: a node that was rolled back can return to a divergent build
 
-- **Found by** a reading of the code, and reproduced by the `rollback` tester and the test.
+- **Found by** a reading of the code, and reproduced by an independent test and the regression test.
 - **Symptom:** during a digest mismatch, such a node got a permit for the defective build. All members could then run it, and no correct state remained.
 - **Cause:** every return to `previous_build_id` counted as a rollback.
 - **Fix:** the digest check uses `is_rollback`, as the pause does, which also compares the versions. If a request has no version, it takes that of a node with the build.
 - **Test:** `tests/process/upgrades/test_divergent_build_is_reinstalled.py`.
 - **Cost:** during a mismatch, a node returns to a higher version only while it is stopped.
-- **What that left:** a defective build whose version is not higher than the correct one still passed, as in the tester's script. The metadata of the two directions is then symmetric.
+- **What that left:** a defective build whose version is not higher than the correct one still passed, as in the test's script. The metadata of the two directions is then symmetric.
   Keeping `rolled_back_builds` during a mismatch was rejected by reasoning: a second roll would enter the correct build there, and block the real rollback.
 - **Second fix:** a registration with another build clears `previous_build_id`, if the last heartbeat or permit request of the replaced process came during a mismatch. That is durable, needs no format, and a control primary of 1.5.0 obeys it too.
   `Permits.AllowNoReturnToABuildThatWasReplacedDuringADigestMismatch` tests it.

@@ -1,6 +1,6 @@
 # Bug 535: the last survivor of a sealed partition was decommissioned without `--force`
 
-- **Found by** the `upkeep` tester.
+- **Found by** an independent test.
 - **Symptom:** two of three members returned with empty disks, and the stopped survivor was then removed without a refusal. It cannot boot afterwards, so no salvage can read it.
 - **Cause:** `can_abandon_replica` took each member's node that is up for a survivor.
 - **Fix:** a node that reports a waiting learner is none.

@@ -1,6 +1,6 @@
 # Bug 5902: a member that has reset its position in a recreated topic is rewound
 
-- **Found by** a tester of the fix of [bug 165](bug-165-late-commit-to-recreated-topic.md), before its release.
+- **Found by** an independent test of the fix of [bug 165](bug-165-late-commit-to-recreated-topic.md), before its release.
 - **Symptom:** A member without leader epochs reset its position and read the new topic. Its first commit started a rebalance, and it read those records again.
 - **Cause:** The coordinator took every commit without an epoch in that generation for a position in the deleted topic.
 - **Attempt:** A position advances, so a commit below the group's last one in the deleted topic shows a reset. `GenerationTopics` accepts it, and the generation's later commits

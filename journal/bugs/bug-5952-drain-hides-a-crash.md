@@ -1,6 +1,6 @@
 # Bug 5952: a drain hides a later crash of an upgraded node
 
-- **Found by** an independent tester, on real processes.
+- **Found by** an independent test, on real processes.
 - **Symptom:** a canary was drained and undrained, and then crashed. The roll continued. A released permit, or a resume after the node was unreachable, had the same effect.
 - **Cause:** each of them set `RollStep::is_restart_expected`, which only a new process cleared.
 - **Fix:** a drain or a permit sets it only when the node is down or a new process registers. It is cleared when the same process returns from `down`.
