@@ -1,8 +1,10 @@
 // A compacted partition whose members fail, return and move. "k=v" stands for a record, and "k" for
 // a tombstone.
+#include <absl/strings/match.h>
 #include <gmock/gmock.h>
 
 #include "fault_cluster.h"
+#include "known_bug.h"
 #include "partition/record_batch.h"
 
 namespace vrlog::control {
@@ -158,6 +160,32 @@ TEST_F(Compaction, RefillsAMemberBeforeItVotes) {
   cluster.wait_until(is_backup, "the refill");
   EXPECT_THAT(read_range_files(3), SizeIs(read_range_files(1).size()));
   expect_identical_files({1, 2, 3});
+}
+
+// Node 3 keeps a range file that lacks "b=1", and that the group never commits.
+TEST_F(Compaction, RefillsAMemberThatHasOnlyAnUncommittedRangeFile) {
+  // The first compaction causes a checkpoint, and leaves no range file.
+  append_texts(1, {"a=1", "a=2"});
+  cluster.run_for(10s);
+  ASSERT_THAT(read_range_files(3), IsEmpty());
+  append_texts(1, {"b=1", "b=2", "c=1"});
+  ASSERT_TRUE(cluster.world.run_until([&] { return !read_range_files(3).empty(); }));
+  cluster.kill_nodes({1, 3});
+  cluster.start_nodes({1});
+  cluster.poll_admin(
+      1, "topic.alter",
+      {{"name", "events"}, {"config", {{"cleanup.policy", "delete"}}}, {"force", true}},
+      Json::object());
+  ASSERT_THAT(read_log(1), ElementsAre("a=2", "b=1", "b=2", "c=1"));
+  const std::string range_path = read_range_files(3).begin()->first;
+  const std::string replica_path = range_path.substr(0, range_path.rfind("-0/") + 3);
+  for (const std::string& path : cluster.get_files(3).list_files()) {
+    if (path.starts_with(replica_path) ? path != range_path
+                                       : absl::StrContains(path, "/checkpoints/"))
+      cluster.get_files(3).remove_tree(path);
+  }
+  cluster.get_node(3).start_process();
+  expect_known_bug(4996, [&] { EXPECT_NO_THROW(cluster.run_for(30s)); });
 }
 
 TEST_F(Compaction, MovesWhileTheDonorCompacts) {
