@@ -18,7 +18,7 @@ An *independent test* is a test by a model that had not written the code.
 - [default-clients-beside-kafka](measurements/default-clients-beside-kafka.md): errors, duplicates and inversions of stock producers in drains, crashes and returns.
 - [append-path-1.6](measurements/append-path-1.6.md): one flush, reads without a barrier and shared tails, against 1.5.0.
 - [feature-figures](measurements/feature-figures.md): the first figures of transactions and compaction, and single records.
-- [power-cuts](measurements/power-cuts.md): 57 power cuts under one flush, on three machines.
+- [power-cuts](measurements/power-cuts.md): 57 power cuts under one flush, and 17 on release 1.6.0, on three machines.
 - [disk-for-each-node](measurements/disk-for-each-node.md): 1.6.0, 1.5.0 and Kafka on separate virtual machines.
 - [figures-of-1.5](measurements/figures-of-1.5.md): the state of each target, the cost of the fixes and the soaks at release 1.5.0.
 - [release-figures](measurements/release-figures.md): restarts, appends and resources of releases 1.2.2 to 1.2.4, and the comparison with NATS.

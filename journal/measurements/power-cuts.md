@@ -23,6 +23,12 @@ unsynced writes. It kept direct writes, and tore no 4 KiB block, so torn sectors
 No boot reported damage or lost writes, and no operator was needed. The only warnings were two verdicts that one node's network was slow, which I did not trace.
 The longest stall was 3.7 s, of which the generator's request timeout is 2 s.
 
+### Release 1.6.0
+
+`9dc5f210`, which has no batch files, ran at format 8 on three separate virtual machines with four cores each. Three generators sent Zipf keys: single records, batches of 60 (about 125 KB) and
+batches of 200 (about 500 KB). In 85 s there were 17 cuts of the same kind: 14 of all nodes and 3 of one. All 1,343,949 acknowledged records were read back without a violation, and the replicas were identical.
+No node logged a warning, no operator was needed, and the longest stall was 2.8 s.
+
 ## A disk for each node
 
 **This run does not answer the second question.** A round trip between the machines took 1.1 to 1.3 ms through a user-space tunnel that shares the nodes' cores,
@@ -34,3 +40,4 @@ and a durable write 0.25 to 0.31 ms, so the roofline was 2.6 ms and the disk a n
 | p99 | 24.8, 30.5, 17.2 | 18.9, 23.6, 97.3 |
 
 The spread between runs exceeds the 0.4 ms that one flush saves. The question needs machines with a real network.
+[A longer run](disk-for-each-node.md) compares the release with 1.5.0 and Kafka.
