@@ -46,13 +46,17 @@ auto get_log_progress(const Candidate& candidate) {
   return std::tuple(epoch, log_view, head);
 }
 
-// A restored copy that is ahead has served while the other was absent, which lacks its promises.
-bool is_ahead_of_a_copy(const Candidate& restored, const std::vector<Candidate>& candidates) {
-  return std::ranges::any_of(candidates, [&](const Candidate& other) {
-    return other.replica->state &&
-           other.replica->state->identity == restored.replica->state->identity &&
-           get_log_progress(other) < get_log_progress(restored);
-  });
+// A restored copy that is ahead has served while the others were absent, which lack its promises.
+bool is_ahead_of_other_copies(const Candidate& restored, const std::vector<Candidate>& candidates) {
+  bool has_other_copy = false;
+  for (const Candidate& other : candidates) {
+    if (other.replica == restored.replica || !other.replica->state ||
+        other.replica->state->identity != restored.replica->state->identity)
+      continue;
+    if (get_log_progress(other) >= get_log_progress(restored)) return false;
+    has_other_copy = true;
+  }
+  return has_other_copy;
 }
 
 // Release 1.4.0 can leave two copies of one member without a move marker. Each is fresh only by its
@@ -64,8 +68,8 @@ auto rank_candidate(const Candidate& candidate, const std::vector<Candidate>& ca
   // A moved copy can resume when its target's directory returns, so no empty learner replaces it.
   return std::tuple(replica.is_usable() && !(has_moved_copy && candidate.is_empty_learner()),
                     candidate.is_member_of(membership), !replica.is_moved,
-                    !is_restored || is_ahead_of_a_copy(candidate, candidates), replica.is_fresh,
-                    get_progress(candidate));
+                    !is_restored || is_ahead_of_other_copies(candidate, candidates),
+                    replica.is_fresh, get_progress(candidate));
 }
 
 // Whether kept is undamaged, and is the current copy of other or has replaced it as a member.
