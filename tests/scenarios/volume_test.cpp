@@ -640,6 +640,47 @@ TEST_F(Volumes, RestoredSourceThatStartedNoViewDoesNotReplaceTheTargetOfAMove) {
   EXPECT_EQ(read_replica(1), "first0 moved0");
 }
 
+// Bug 1991. The copy on second_path is ahead of that on first_path, and behind third_path's.
+TEST_F(Volumes, RestoredSourceThatIsAheadOfAThirdCopyDoesNotReplaceTheTargetOfAMove) {
+  cluster.poll_admin(1, "topic.alter", {{"name", "events"}, {"replicas", 1}, {"force", true}},
+                     Json::object());
+  cluster.poll_admin(1, "partition.move", {{"topic", "events"}, {"partition", 0}, {"nodes", {1}}});
+  node.kill_process();
+  files.create_directories(node.options.data_directories.emplace_back("/disk-3"));
+  io::Disk& disk = node.machine.start_process().get_loop().get_disk();
+  ASSERT_TRUE(storage::allow_formatting(disk, "/disk-3"));
+  start_nodes({1});
+  supervise_node_1(5s);
+  const std::string first_path = find_directory();
+  const environment::DiskImage first_image = files.capture_image();
+  files.limit_reported_space(first_path, 64 << 20);
+  world.run_for(30s);
+  const std::string second_path = find_directory();
+  append_records("second", 1);
+  const environment::DiskImage second_image = files.capture_image();
+  // A full first_path is not the target of the second move.
+  files.limit_subtree(first_path, 16 << 20);
+  files.limit_reported_space(second_path, 64 << 20);
+  world.run_for(30s);
+  const std::string third_path = find_directory();
+  ASSERT_THAT((std::set{first_path, second_path, third_path}), testing::SizeIs(3));
+  append_records("third", 1);
+  files.limit_reported_space(second_path, UINT64_MAX);
+  node.kill_process();
+  files.restore_directory(second_image, second_path, RestoreLevel::kFile);
+  inject_errors(third_path);
+  start_nodes({1});
+  supervise_node_1(60s);
+  ASSERT_NE(cluster.find_replica(1).at("role"), "primary");
+  node.kill_process();
+  files.restore_directory(first_image, first_path, RestoreLevel::kFile);
+  node.machine.set_disk_hook(nullptr);
+  start_nodes({1});
+  supervise_node_1(8s);
+  ASSERT_EQ(find_directory(), third_path);
+  EXPECT_EQ(read_replica(1), "first0 second0 third0");
+}
+
 TEST_F(LostVolume, SoleMemberMoves) {
   cluster.poll_admin(1, "topic.alter", {{"name", "events"}, {"replicas", 1}, {"force", true}},
                      Json::object());
