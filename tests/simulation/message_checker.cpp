@@ -60,6 +60,10 @@ void MessageChecker::check_vote(Sender sender, const vsr::Heartbeat& heartbeat,
   const auto& [view, head] = promises.acknowledged;
   // A vote can wait for its connection while its view starts.
   if (view >= heartbeat.view) return;
+  // A covered vote counts only in a quorum with the partner, which must have the entry instead.
+  if (has_rollbacks_ && heartbeat.is_covered &&
+      logs_.has_stored_entry(heartbeat.pairing.partner, heartbeat.group, head))
+    return;
   CHECK(std::tie(vote.log_view, vote.head.op) >= std::tie(view, head.op) ||
             logs_.is_abandoned(heartbeat.group, head),
         "promise 1: node={} votes with op={} in view={} of group={}, but acknowledged op={} in {}",
