@@ -283,26 +283,14 @@ class Simulation {
     }
     if (!set_cleanup_policy("compact,delete")) return;
     for (History& history : histories_) {
-      wait_until_compacted(history);
+      const Duration deadline = world_.get_elapsed_time() + kProgressTimeout;
+      while (
+          !CompactionChecker::is_fully_compacted(read_log(history).second, kMaxBatchRecordCount)) {
+        CHECK(world_.get_elapsed_time() < deadline, "no progress: group={} is not compacted",
+              history.get_group());
+        world_.run_for(1s);
+      }
       history.get_compaction_checker().check_gaps(history.list_records());
-    }
-  }
-
-  // A range file of 1 KiB holds few records and costs several syncs, so the timeout of the whole
-  // compaction grows with the record count. That of the next removal does not.
-  void wait_until_compacted(History& history) {
-    constexpr Duration kTimeoutPerRecord = 50ms;
-    const Duration start_time = world_.get_elapsed_time();
-    Duration removal_time = start_time;
-    RecordTexts records = read_log(history).second;
-    const Duration timeout = std::max(kProgressTimeout, kTimeoutPerRecord * std::ssize(records));
-    while (!CompactionChecker::is_fully_compacted(records, kMaxBatchRecordCount)) {
-      const Duration now = world_.get_elapsed_time();
-      CHECK(now < std::min(start_time + timeout, removal_time + kProgressTimeout),
-            "no progress: group={} is not compacted", history.get_group());
-      world_.run_for(1s);
-      const std::size_t previous_count = std::exchange(records, read_log(history).second).size();
-      if (records.size() < previous_count) removal_time = world_.get_elapsed_time();
     }
   }
 
