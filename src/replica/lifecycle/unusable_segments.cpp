@@ -206,7 +206,10 @@ void UnusableSegments::compare_later_records(Offset start) {
     if (!local) return handle_read_error(local.error());
     if (local->damage_end) return compare_later_records(*local->damage_end);
     if (local->batches.empty()) return report_verdict(Verdict::kRedundant);
-    const storage::OffsetInterval range = storage::check_batch_sequence(local->batches).value();
+    const Result<storage::OffsetInterval> sequence = storage::check_batch_sequence(local->batches);
+    // The batches of a range file have gaps, so no digest of the primary's records matches them.
+    if (!sequence) return report_verdict(Verdict::kUnverified);
+    const storage::OffsetInterval range = *sequence;
     const vsr::RecordDigest digest{{range.start, range.end},
                                    storage::checksum_batches(local->batches, {})};
     verifier_->compare_digest(primary_, digest, [this, range](const Result<Ancestry>& ancestry) {
