@@ -4,7 +4,6 @@
 #include <gmock/gmock.h>
 
 #include "fault_cluster.h"
-#include "known_bug.h"
 #include "partition/record_batch.h"
 
 namespace vrlog::control {
@@ -162,7 +161,7 @@ TEST_F(Compaction, RefillsAMemberBeforeItVotes) {
   expect_identical_files({1, 2, 3});
 }
 
-// Node 3 keeps a range file that lacks "b=1", and that the group never commits.
+// Bug 4996. Node 3 keeps a range file that lacks "b=1", and that the group never commits.
 TEST_F(Compaction, RefillsAMemberThatHasOnlyAnUncommittedRangeFile) {
   // The first compaction causes a checkpoint, and leaves no range file.
   append_texts(1, {"a=1", "a=2"});
@@ -184,8 +183,10 @@ TEST_F(Compaction, RefillsAMemberThatHasOnlyAnUncommittedRangeFile) {
                                        : absl::StrContains(path, "/checkpoints/"))
       cluster.get_files(3).remove_tree(path);
   }
-  cluster.get_node(3).start_process();
-  expect_known_bug(4996, [&] { EXPECT_NO_THROW(cluster.run_for(30s)); });
+  cluster.start_nodes({3});
+  cluster.run_for(30s);
+  cluster.kill_nodes({1});
+  EXPECT_THAT(read_log(3), ElementsAre("a=2", "b=1", "b=2", "c=1"));
 }
 
 TEST_F(Compaction, MovesWhileTheDonorCompacts) {
