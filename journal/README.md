@@ -162,6 +162,7 @@ An *independent test* is a test by a model that had not written the code.
 - [ci-schedule](design/ci-schedule.md): the order of the stages of CI, and what made it fail at random.
 - [whole-node-simulation](design/whole-node-simulation.md): what the simulator checks, and how it aims its faults.
 - [regression-scenarios](design/regression-scenarios.md): scripts instead of regression seeds.
+- [promises-1.6](measurements/promises-1.6.md): each promise of 1.6.0 against the histories of stock clients, and four open bugs.
 - [independent-check](measurements/independent-check.md): the fault tests, the defects that they found, and their soaks.
 - [fault-runs](measurements/fault-runs.md): release 1.2.3 in hour-long soaks, on separate machines and in the simulator.
 - [old-disk-check](measurements/old-disk-check.md): the proof of freshness under random restores.

@@ -1,8 +1,12 @@
 """Requests that reach a coordinator after their client has abandoned the connection."""
 
+import time
+
 import pytest
 
 from harness.commands import wait_until
+from harness.faults.network import add_reverse_links, drop_packets, make_links
+from harness.faults.node_client import NodeClient
 from harness.scenarios.transaction_requests import (
     AddOffsetsRequest, EndRequest, InitRequest, call_until_success, initialize_producer,
     make_offset_commit)
@@ -79,3 +83,28 @@ def test_late_initialization_between_transactions_fences_no_producer(
     response = client.call_api(AddOffsetsRequest(*producer, "group"))
     with check_symptom():
         assert response.error_code not in FENCING_ERRORS
+
+
+@pytest.mark.bug(5974)
+@pytest.mark.parametrize("has_abandoned_request", [
+    False, pytest.param(True, marks=pytest.mark.known_bug(5974))])
+def test_initialization_held_by_an_isolated_node_fences_no_producer(
+        start_fault_cluster, connect_client, has_abandoned_request):
+    cluster = start_fault_cluster(partition_count=1, has_private_network=True,
+                                  request_hold_timeout="60s")
+    client = connect_client(cluster, 1)
+    initialize_producer(client, "billing")
+    cluster.wait_until_recovered()
+    with drop_packets(cluster, add_reverse_links(make_links([3], [1, 2]))):
+        with NodeClient(cluster, 3) as abandoned_client:
+            if has_abandoned_request:
+                abandoned_client.send_request(InitRequest("billing", 60_000))
+            time.sleep(0.5)
+        producer = initialize_producer(client, "billing")
+    cluster.wait_until_recovered()
+    # An abort without a transaction opens none, which would defend the producer.
+    for _ in range(100):
+        response = client.call_api(EndRequest(*producer, False))
+        with check_symptom():
+            assert response.error_code not in FENCING_ERRORS
+        time.sleep(0.1)
