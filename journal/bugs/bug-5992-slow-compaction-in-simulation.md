@@ -1,7 +1,24 @@
-# Bug 5992: a compaction outlasts the simulator's timeout
+# Bug 5992: simulator seeds that report `no progress: group=... is not compacted`
 
-- **Found by** the simulator, in seed 5018223: `no progress: group=16-0 is not compacted`.
-- **Cause:** the checker allowed 90 s for a log of any length. This one has 5,209 records, and the seed's range files hold 1 KiB (the default is 32 MiB).
-  Each file is synced and committed in turn. The first pass removes records steadily and takes 104 s, and the pass for the tombstones takes 53 s.
-  Neither fails or restarts, and the seed then passes every check.
-- **Fix:** in the simulator only. A log of more than 1,800 records gets 50 ms for each, and still fails after 90 s without a removal. No schedule changes.
+Five of the seeds 5,000,000 to 5,074,999 fail so. None is corrected, because each correction raises a timeout or changes the schedules.
+
+## Four outlast the timeout of 90 s
+
+With 2,500 s before the check, each completes without a failed pass, and passes every later check.
+
+| Seed | End offset | Range file | Segment | Slowest first pass | With reads of at most one range file |
+|---|---|---|---|---|---|
+| 5018223 | 5,313 | 1 KiB | 1 MiB | 103 s | 81 s |
+| 5036793 | 3,754 | 1 KiB | 4 KiB | 541 s | 63 s |
+| 5058423 | 2,805 | 8 KiB | 4 KiB | 107 s | 17 s |
+| 5072403 | 1,710 | 1 KiB | 1 MiB | 36 s | 33 s |
+
+- **Causes:** each range file is synced and committed in turn, and the pass for the tombstones first waits as long as the previous pass took.
+  `CompactionPass::read_batches` also reads 1 MiB for a unit of any size, which with tiny segments is most of the log.
+  Outside the simulator, a unit of the segments has 512 KiB or more, unless it is the last.
+- **Possible improvement:** limit that read to the unit's size.
+
+## One is an error of the checker
+
+In seed 5044303, `repeat_admin_call` sends `cleanup.policy=delete` twice. The first call succeeds, and the second takes effect 9 ms after the later
+`cleanup.policy=compact,delete`. The topic is then rightly not compacted. `set_cleanup_policy` should wait for all of its calls.
