@@ -31,5 +31,5 @@ local nodes with one disk, while other jobs kept the machine's load average abov
 | 1.4.0 | 1.31, 1.71 and 0.75 ms |
 | With the end file | 3.01, 2.53 and 2.17 ms |
 
-[docs/reference/performance.md](../../docs/reference/performance.md#cost-of-the-fixes-in-150) has runs on an idle machine.
+[figures-of-1.5.md](../measurements/figures-of-1.5.md#cost-of-the-fixes-in-150) has runs on an idle machine.
 The old assumption still applies to the last writes of 1.4.0, and of a boot that found no space for the file.
