@@ -22,3 +22,12 @@ With 2,500 s before the check, each completes without a failed pass, and passes 
 
 In seed 5044303, `repeat_admin_call` sends `cleanup.policy=delete` twice. The first call succeeds, and the second takes effect 9 ms after the later
 `cleanup.policy=compact,delete`. The topic is then rightly not compacted. `set_cleanup_policy` should wait for all of its calls.
+
+## Later seeds, up to 5,129,999
+
+| Seeds | Finding |
+|---|---|
+| 5083528, 5084458, 5090418, 5105618 | Slow, as above: first passes of 74 to 195 s |
+| 5117238, 5126178 | They complete within 90 s if the checker does not read meanwhile. The cause is not traced. |
+| 5129188 | The last call that returns sets `cleanup.policy=delete`, as in 5044303 |
+| 5112678, 5126083 | The checker's consumer of a compacted topic does not reach the end, because its Fetch requests time out after 1 s. The cause is not traced. |
