@@ -4,4 +4,5 @@
 - **Trigger:** a replica loses its checkpoint and its segments, and keeps a range file that its group never committed.
 - **Cause:** the comparison with the primary assumed that salvaged batches have no gaps, and threw an exception that ended the node.
 - **Fix:** such batches count as unverified, so the replica is archived and refilled.
+- **Also changed, from a review and without a test:** the comparison ended where the range files had no further batch. It now continues behind them.
 - **Test:** `Compaction.RefillsAMemberThatHasOnlyAnUncommittedRangeFile`.

@@ -1,9 +1,9 @@
 # Bug 5997: a node that stops before its replicas start uses freed memory at its exit
 
-- **Status:** open. It has no test: whether the access crashes depends on the heap's addresses.
 - **Found by** the simulator: seeds 5093453 and 5116041 end with a segmentation fault in some runs. `valgrind --undef-value-errors=no` shows the first one's access.
 - **Trigger:** a node releases its storage after the boot has opened its replicas, and before the first `apply_metadata` starts them.
 - **Cause:** `ReplicaSet::close_replicas` skips the slots in `kOpened`, so `take_closed_objects` moves their replicas to `Shard::released_objects_`.
   They outlive their `SegmentCache`, which their destructors update.
 - **Effect, by reading:** the process can crash in its destructors after SIGTERM, when its storage is already closed. A takeover runs no destructor.
-- **Proposed fix:** reset each slot's `replica` at the start of `take_closed_objects`. Both seeds then pass under valgrind.
+- **Fix:** `take_closed_objects` first resets each slot's `replica`.
+- **Test:** no scripted one, since a crash depends on the heap's addresses. With the fix, the seeds pass under valgrind.

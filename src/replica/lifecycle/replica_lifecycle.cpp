@@ -186,6 +186,8 @@ void ReplicaSet::close_replica(GroupId group, Task on_closed) {
 }
 
 std::vector<std::shared_ptr<const void>> ReplicaSet::take_closed_objects() {
+  // A replica that never started was not closed, and must not outlive the segment cache.
+  for (auto& [group, slot] : slots_) slot.replica.reset();
   closed_objects_.emplace_back(context_.snapshots.take_release_queue());
   closed_objects_.push_back(std::make_shared<decltype(slots_)>(std::exchange(slots_, {})));
   closed_objects_.push_back(store_.take_closed_slots());

@@ -202,9 +202,11 @@ void UnusableSegments::compare_commit() {
 
 // Compares the batches behind damage in the last segment, in the checkpoint log and in the WAL.
 void UnusableSegments::compare_later_records(Offset start) {
-  auto on_read = [this](const Result<SalvageRecords::Reply>& local) {
+  auto on_read = [this, start](const Result<SalvageRecords::Reply>& local) {
     if (!local) return handle_read_error(local.error());
     if (local->damage_end) return compare_later_records(*local->damage_end);
+    if (local->batches.empty() && start < local->compacted_end)
+      return compare_later_records(local->compacted_end);
     if (local->batches.empty()) return report_verdict(Verdict::kRedundant);
     const Result<storage::OffsetInterval> sequence = storage::check_batch_sequence(local->batches);
     // The batches of a range file have gaps, so no digest of the primary's records matches them.
