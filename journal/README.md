@@ -21,6 +21,7 @@ An *independent test* is a test by a model that had not written the code.
 - [power-cuts](measurements/power-cuts.md): 57 power cuts under one flush, and 17 on release 1.6.0, on three machines.
 - [disk-for-each-node](measurements/disk-for-each-node.md): 1.6.0, 1.5.0 and Kafka on separate virtual machines.
 - [figures-of-1.6](measurements/figures-of-1.6.md): every run of release 1.6.0 against 1.5.0 and the baseline, and the cause of each missed target.
+- [checks-of-1.6](measurements/checks-of-1.6.md): 200,000 seeds, the mutations and the soak at release 1.6.0.
 - [figures-of-1.5](measurements/figures-of-1.5.md): the state of each target, the cost of the fixes and the soaks at release 1.5.0.
 - [release-figures](measurements/release-figures.md): restarts, appends and resources of releases 1.2.2 to 1.2.4, and the comparison with NATS.
 - [fleet-figures](measurements/fleet-figures.md): release 1.2.0 on up to 600 servers, and 1.2.2 with up to 1,000 nodes on one machine.

@@ -6,4 +6,4 @@
   They outlive their `SegmentCache`, which their destructors update.
 - **Effect, by reading:** the process can crash in its destructors after SIGTERM, when its storage is already closed. A takeover runs no destructor.
 - **Fix:** `take_closed_objects` first resets each slot's `replica`.
-- **Test:** no scripted one, since a crash depends on the heap's addresses. With the fix, the seeds pass under valgrind.
+- **Test:** none that is scripted. Three scenarios that stopped a node without metadata did not reach the access. With the fix, both seeds and 5152812 pass under valgrind.
