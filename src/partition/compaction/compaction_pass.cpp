@@ -212,8 +212,7 @@ void CompactionPass::rewrite_unit() {
 }
 
 void CompactionPass::store_range() {
-  const auto build_range = [revision = log_.compaction.revision + 1,
-                            epoch = log_.get_leader_epoch()](
+  const auto build_range = [revision = ++revision_, epoch = log_.get_leader_epoch()](
                                PassWorker& worker, io::Disk& /*disk*/) -> Result<BuiltRange> {
     return worker.finish_range(revision, epoch);
   };

@@ -60,6 +60,8 @@ class CompactionPass {
   const LogState& log_ = context_.state.log;
   Offset scan_end_;
   std::uint32_t slice_count_;
+  // That of the ranges which the pass has read or committed. Any other makes its next command fail.
+  std::uint64_t revision_ = log_.compaction.revision;
   Committer commit_;
   Callback on_done_;
   std::unique_ptr<io::DiskQueue> queue_;

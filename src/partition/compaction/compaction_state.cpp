@@ -37,7 +37,7 @@ std::span<const CompactedRange> CompactionState::list_ranges_from(Offset offset)
 }
 
 bool CompactionState::has_file(const format::RangeFile& file) const {
-  const std::span<const CompactedRange> later = list_ranges_from(file.start);
+  const std::span<const CompactedRange> later = list_ranges_from(file.end - 1);
   return !later.empty() && later.front().file == file;
 }
 
@@ -52,6 +52,23 @@ Offset CompactionState::find_end_at_time(LogTime log_time) const {
 
 std::optional<LogTime> CompactionState::find_oldest_tombstone_time() const {
   return times.empty() ? std::nullopt : std::optional(times.front().log_time);
+}
+
+Result<> CompactionState::check_command(const CompactCommand& command) const {
+  if (command.revision != revision + 1) {
+    return make_error(ErrorCode::kUnavailable, "revision={} does not follow revision={}",
+                      command.revision, revision);
+  }
+  for (const Offset bound : {command.start, command.end}) {
+    const std::span<const CompactedRange> later = list_ranges_from(bound);
+    if (later.empty() || later.front().file.start >= bound ||
+        std::ranges::binary_search(ranges, bound, {}, &get_range_end))
+      continue;
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "offset={} lies inside the compacted range [{}, {})", bound,
+                      later.front().file.start, later.front().file.end);
+  }
+  return {};
 }
 
 void CompactionState::replace_ranges(const CompactCommand& command) {

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "base/result.h"
 #include "format/range_file.h"
 #include "partition/log_time.h"
 
@@ -96,7 +97,8 @@ struct CompactionState {
   Offset examined_end;
   // That of the last command.
   std::uint64_t revision = 0;
-  // By increasing offset. The offsets between two of them have no records.
+  // By increasing end. The offsets between two of them have no records. After bug 1201 of release
+  // 1.6.0 two can overlap, and their common offsets belong to the first.
   std::vector<CompactedRange> ranges;
   // By increasing offset, from the first tombstone on.
   std::vector<CompactionTime> times;
@@ -110,6 +112,8 @@ struct CompactionState {
   Offset find_end_at_time(LogTime log_time) const;
   // Returns since when the first tombstone has been compacted.
   std::optional<LogTime> find_oldest_tombstone_time() const;
+  // Fails unless command has the next revision, and replaces only whole ranges.
+  Result<> check_command(const CompactCommand& command) const;
 
   void replace_ranges(const CompactCommand& command);
   void remove_ranges_below(Offset start_offset);

@@ -67,6 +67,8 @@ void Compactor::review_log() {
   is_review_near_ = false;
   if (pass_lifetime_) return handle_tick();
   if (!context_.config.compaction) return;
+  // The command of a cancelled pass would change the ranges that the next pass starts from.
+  if (has_proposals()) return schedule_review(kReviewInterval);
   // No event reports the end of these states.
   if (!is_enabled() || !context_.host.has_current_settings() || context_.ranges.has_missing_file())
     return schedule_review(5 * kReviewInterval);
@@ -118,18 +120,19 @@ void Compactor::handle_tick() {
   const bool is_allowed = is_enabled() && context_.host.has_current_settings();
   if (is_allowed && !context_.host.can_propose()) return schedule_review(kReviewInterval);
   auto [command, on_done] = *std::exchange(waiting_command_, std::nullopt);
-  if (!is_allowed) {
+  const Result<> checked =
+      is_allowed ? log_.compaction.check_command(command)
+                 : make_error(ErrorCode::kUnavailable, "the topic's settings are not confirmed");
+  if (!checked) {
     if (command.result) context_.ranges.discard_file(command.result->file);
-    return on_done(make_error(ErrorCode::kUnavailable, "the topic's settings are not confirmed"));
+    return on_done(checked);
   }
   command.log_time = context_.get_log_time();
   ++proposal_count_;
-  // The command of a cancelled pass can still be pending, and then takes this revision.
-  auto on_outcome = [this, revision = command.revision, is_only = proposal_count_ == 1,
-                     is_next = command.revision == log_.compaction.revision + 1,
+  auto on_outcome = [this, revision = command.revision,
                      on_done = std::move(on_done)](vsr::Outcome outcome) mutable {
     --proposal_count_;
-    if (outcome == vsr::Outcome::kCompleted && is_only && is_next) return on_done({});
+    if (outcome == vsr::Outcome::kCompleted) return on_done({});
     on_done(make_error(ErrorCode::kUnavailable, "revision={} was not committed", revision));
   };
   context_.host.propose_command(

@@ -18,11 +18,12 @@ constexpr std::uint64_t kMaxRangeRecordCount = 1 << 20;
 PassWorker::PassWorker(PassPlan plan, SurvivorFinder finder, SpillStore survivors)
     : plan_(std::move(plan)), finder_(std::move(finder)), survivors_(std::move(survivors)) {
   for (const CompactedRange& range : plan_.ranges) {
-    units_.push_back({.start = range.file.start,
-                      .end = range.file.end,
-                      .size = range.batch_size,
-                      .record_count = range.record_count,
-                      .is_range = true});
+    units_.push_back(
+        {.start = std::max(range.file.start, units_.empty() ? Offset{} : units_.back().end),
+         .end = range.file.end,
+         .size = range.batch_size,
+         .record_count = range.record_count,
+         .is_range = true});
   }
 }
 

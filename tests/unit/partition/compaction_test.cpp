@@ -151,6 +151,34 @@ TEST_F(CompactionTest, AbandonsAPassWhenThePolicyIsRemoved) {
   EXPECT_THAT(replay_log(), SizeIs(100));
 }
 
+// Bug 1201. The second pass would divide the log at other offsets than the pending command.
+TEST_F(CompactionTest, StartsNoPassWhileTheCommandOfACancelledPassIsPending) {
+  primary.options.range_file_size = 64 << 10;
+  primary.restart_replica();
+  primary.host.format_version = format::kSupportedVersions.max;
+  primary.start_view();
+  append_updates(30, 30, "old");
+  world.run_for(60s);
+  append_updates(100, 100);
+  const Texts expected = read_log();
+  wait_for_command();
+  set_policy(CompactionPolicy{.min_lag_ms = 30'000, .max_lag_ms = 30'000});
+  // The pending command is applied during the scan of the next pass, if one starts.
+  bool has_started = false;
+  primary.machine.set_disk_hook([&](const environment::DiskOperation& operation) {
+    has_started |= operation.path.ends_with("/scratch");
+    return DiskFault::kNone;
+  });
+  EXPECT_FALSE(world.run_until([&] { return has_started; }, 5s));
+  primary.machine.set_disk_hook(nullptr);
+  run_for(2s);
+  Offset end;
+  for (const format::RangeFile& file : primary.get_store().get_range_store().list_files())
+    ASSERT_GE(file.start, std::exchange(end, file.end));
+  compact_log();
+  EXPECT_EQ(read_log(), expected);
+}
+
 TEST_F(CompactionTest, CommitsNothingWithoutConfirmedSettings) {
   append_updates(20, 2);
   primary.host.has_control_session = false;
