@@ -7,6 +7,7 @@
 #include "kafka/connection/connection.h"
 #include "kafka/connection/fetch_session.h"
 #include "kafka/connection/fetch_waits.h"
+#include "kafka/handlers/aborted_transactions.h"
 #include "kafka/handlers/current_metadata.h"
 #include "kafka/handlers/handlers.h"
 #include "kafka/handlers/partition_reply.h"
@@ -186,15 +187,6 @@ class FetchOperation final : public FetchWaits::Listener,
     cursor.result->last_stable_offset = offsets.transactions->stable_offset.value;
   }
 
-  // A range can span several replies, and an entry without its batches does no harm.
-  static void add_aborted_ranges(Cursor& cursor, std::span<const partition::AbortedRange> ranges) {
-    std::vector<AbortedTransaction>& aborted = cursor.result->aborted_transactions;
-    for (const partition::AbortedRange& range : ranges) {
-      if (cursor.chunks.empty() || range.first_offset >= cursor.offset)
-        aborted.push_back({range.producer_id, range.first_offset.value});
-    }
-  }
-
   bool adopt_wait(Cursor& cursor) {
     const auto offsets = waits_.adopt_wait(cursor.group, cursor.offset, cursor.client_epoch,
                                            get_index(cursor), start_time_);
@@ -272,8 +264,7 @@ class FetchOperation final : public FetchWaits::Listener,
       (cursor.offset < body.end_offset ? readable_cursors_ : idle_cursors_).push_back(&cursor);
       return;
     }
-    add_aborted_ranges(cursor, aborted_ranges);
-    if (error == kNoError && add_records(cursor, std::move(reply.data)) &&
+    if (error == kNoError && add_records(cursor, std::move(reply.data), aborted_ranges) &&
         cursor.offset >= body.end_offset) {
       idle_cursors_.push_back(&cursor);
     } else {
@@ -281,8 +272,9 @@ class FetchOperation final : public FetchWaits::Listener,
     }
   }
 
-  // Returns whether it added records and the response has room for more from this partition.
-  bool add_records(Cursor& cursor, Buffer records) {
+  // Returns whether it added records and the response can take more from this partition.
+  bool add_records(Cursor& cursor, Buffer records,
+                   std::span<const partition::AbortedRange> aborted_ranges) {
     const auto size = static_cast<std::int64_t>(records.size());
     // send_response removes what exceeds max_size_.
     if (size == 0 || (record_size_ >= max_size_ && get_index(cursor) >= first_filled_index_) ||
@@ -293,6 +285,8 @@ class FetchOperation final : public FetchWaits::Listener,
     record_size_ += size;
     cursor.remaining_size -= size;
     Bytes batches = cursor.chunks.emplace_back(std::move(records));
+    if (!append_aborted_transactions(batches, aborted_ranges, cursor.result->aborted_transactions))
+      return false;
     if (record_size_ >= std::min(min_size_, max_size_) || cursor.remaining_size <= 0) return false;
     while (const auto batch = storage::take_batch(batches)) cursor.offset = batch->get_end_offset();
     return true;

@@ -48,13 +48,13 @@ class ProducerConnection : public TestClient {
     InitProducerIdResponse response = call_broker(make_init(is_renewal));
     if (response.error == kConcurrentTransactions) response = call_broker(make_init(is_renewal));
     if (response.error == kNoError)
-      session_ = {{kTransactionalId, response.producer_id, response.producer_epoch}};
+      session_ = {{session_.transactional_id, response.producer_id, response.producer_epoch}};
     return response.error;
   }
 
   InitProducerIdRequest make_init(bool is_renewal) const {
-    if (!is_renewal) return {kTransactionalId, kTimeoutMs};
-    return {kTransactionalId, kTimeoutMs, session_.producer_id, session_.producer_epoch};
+    if (!is_renewal) return {session_.transactional_id, kTimeoutMs};
+    return {session_.transactional_id, kTimeoutMs, session_.producer_id, session_.producer_epoch};
   }
 
   AddPartitionsToTxnRequest make_add(std::int32_t index) const {
@@ -62,11 +62,14 @@ class ProducerConnection : public TestClient {
   }
 
   ProduceRequest make_batch(std::int32_t index, std::string_view value) const {
-    ProduceRequest request = make_produce(index, value,
-                                          {.producer_id = session_.producer_id,
-                                           .producer_epoch = session_.producer_epoch,
-                                           .base_sequence = session_.sequences[index],
-                                           .attributes = storage::kTransactionalBit});
+    partition::Record record{.timestamp = 1000, .value = value};
+    if (uses_value_as_key) record.key = value;
+    const Buffer batch =
+        partition::build_batch({&record, 1}, {.producer_id = session_.producer_id,
+                                              .producer_epoch = session_.producer_epoch,
+                                              .base_sequence = session_.sequences[index],
+                                              .attributes = storage::kTransactionalBit});
+    ProduceRequest request{.topics = {{kTopic, {{index, batch}}}}};
     request.transactional_id = session_.transactional_id;
     return request;
   }
@@ -99,9 +102,18 @@ class ProducerConnection : public TestClient {
   KafkaError abort_transaction() { return send_with_retry(make_end(false)); }
 
   int retry_count = 0;
+  bool uses_value_as_key = false;
 
  private:
   ProducerSession& session_;
+};
+
+// An initialized producer with another transactional ID.
+struct OtherProducer : ProducerSession, ProducerConnection {
+  OtherProducer(TestBroker& broker, const std::string& id)
+      : ProducerSession{{id}}, ProducerConnection(broker, static_cast<ProducerSession&>(*this)) {
+    EXPECT_EQ(initialize_producer(), kNoError);
+  }
 };
 
 class Transactions : public testing::Test, public TestBroker {
@@ -119,6 +131,25 @@ class Transactions : public testing::Test, public TestBroker {
                         {{.index = index, .fetch_offset = offset, .max_bytes = max_bytes}}}}};
   }
 
+  // Adds what a read_committed consumer delivers of response. Returns the end of its last batch.
+  static std::int64_t add_committed_values(const FetchPartitionResponse& response, Values& values) {
+    std::int64_t offset = -1;
+    std::vector<AbortedTransaction> aborted = response.aborted_transactions;
+    for (Bytes rest = response.records; const auto batch = storage::take_batch(rest);) {
+      offset = batch->get_end_offset().value;
+      const auto range = std::ranges::find_if(aborted, [&](const AbortedTransaction& entry) {
+        return entry.producer_id == batch->get_producer_id() && entry.first_offset < offset;
+      });
+      if (range != aborted.end() && batch->is_marker()) {
+        aborted.erase(range);
+      } else if (range == aborted.end() && !batch->is_marker()) {
+        EXPECT_TRUE(partition::for_each_record(
+            batch->get_bytes(), [&](const auto& record) { values.emplace_back(*record.value); }));
+      }
+    }
+    return offset;
+  }
+
   // Returns what a read_committed consumer delivers from offset on.
   Values read_committed(std::int32_t index, std::int64_t offset = 0,
                         std::int32_t max_bytes = 1 << 20) {
@@ -129,19 +160,7 @@ class Transactions : public testing::Test, public TestBroker {
           get_first_partition(reader.call_broker(make_fetch(index, offset, max_bytes)));
       EXPECT_EQ(response.error, kNoError);
       if (response.records.empty()) return values;
-      std::vector<AbortedTransaction> aborted = response.aborted_transactions;
-      for (Bytes rest = response.records; const auto batch = storage::take_batch(rest);) {
-        offset = batch->get_end_offset().value;
-        const auto range = std::ranges::find_if(aborted, [&](const AbortedTransaction& entry) {
-          return entry.producer_id == batch->get_producer_id() && entry.first_offset < offset;
-        });
-        if (range != aborted.end() && batch->is_marker()) {
-          aborted.erase(range);
-        } else if (range == aborted.end() && !batch->is_marker()) {
-          EXPECT_TRUE(partition::for_each_record(
-              batch->get_bytes(), [&](const auto& record) { values.emplace_back(*record.value); }));
-        }
-      }
+      offset = add_committed_values(response, values);
     }
   }
 
@@ -161,7 +180,7 @@ class Transactions : public testing::Test, public TestBroker {
     return reader.call_broker(DescribeTransactionsRequest{{kTransactionalId}}).transactions.at(0);
   }
 
-  ProducerSession session;
+  ProducerSession session{{kTransactionalId}};
   ProducerConnection producer{*this, session};
   // The connection that the producer opens after it has abandoned the first.
   ProducerConnection successor{*this, session};
