@@ -69,6 +69,19 @@ class ReplicatedTransaction : public testing::Test {
   }
 
   protocol::EndTxnRequest make_end(bool is_commit) const { return {producer_, is_commit}; }
+  protocol::AddOffsetsToTxnRequest make_add_offsets() const { return {producer_, "group"}; }
+
+  // Returns once the first of nodes leads.
+  void move_coordinators(const NodeIds& nodes) {
+    const std::string topic = "__consumer_offsets";
+    const Json partitions =
+        cluster.call_admin(1, "topic.describe", {{"name", topic}}).at("partitions");
+    for (std::size_t index = 0; index < partitions.size(); ++index)
+      cluster.poll_admin(1, "partition.move",
+                         {{"topic", topic}, {"partition", index}, {"nodes", nodes}});
+    cluster.wait_until([&] { return cluster.find_coordinator() == nodes.front(); }, "a handover");
+    cluster.wait_until_recovered();
+  }
 
   // Expects that compaction has removed every aborted record, and that no transaction is open.
   Values read_compacted_values(int node) {
@@ -157,6 +170,20 @@ TEST_F(ReplicatedTransaction, MarkerDoesNotReachARecreatedTopic) {
   repeat_request(make_end(true));
   cluster.run_for(5s);
   EXPECT_EQ(cluster.append_value(1, "first"), 0);
+}
+
+// Bug 2206.
+TEST_F(ReplicatedTransaction, CoordinatorWithOlderMetadataAddsAGroup) {
+  move_coordinators({2, 4, 3});
+  cluster.cut_links({4}, {1, 2, 3});
+  cluster.call_admin(1, "topic.alter", {{"name", "events"}, {"config", {{"retention.ms", "60d"}}}});
+  cluster.run_for(1s);
+  cluster.kill_nodes({1, 2});
+  cluster.set_partitioned(3, 4, false);
+  cluster.run_for(5s);
+  ASSERT_EQ(cluster.try_request(4, protocol::FindCoordinatorRequest{.key = "group"})->node_id, 4);
+  repeat_request(make_add_offsets());
+  repeat_request(make_end(true));
 }
 
 }  // namespace

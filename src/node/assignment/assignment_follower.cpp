@@ -146,7 +146,8 @@ void AssignmentFollower::report_problems(std::map<GroupId, replica::ProblemRepor
 
 kafka::TopicStatus AssignmentFollower::get_topic_status(GroupId coordinator, TopicId id) const {
   using enum kafka::TopicStatus;
-  if (!metadata_) return kLive;
+  // An internal topic is never deleted, and the members' replies list only user topics as live.
+  if (!metadata_ || id < kFirstUserTopic) return kLive;
   const auto survey = deletion_surveys_.find(coordinator);
   if (survey != deletion_surveys_.end() && survey->second.is_deleted(id, metadata_->version))
     return kDeleted;
