@@ -145,7 +145,7 @@ class Coordinator final : public vsr::StateMachine {
             if (host_.get_format_version() < partition::kTransactionVersion)
               return requester.send_response(refuse_below_format(query));
           }
-          if (!fence_.would_undo_change(query, requester.token.latest_version)) {
+          if (!would_undo_change(query, requester.token.latest_version)) {
             return handle_query(query, requester);
           }
           hit_probe<"kafka.outdated_fencing_token">();
@@ -193,6 +193,14 @@ class Coordinator final : public vsr::StateMachine {
       if (!query.position.is_open) response.error = kNoError;
     }
     return response;
+  }
+
+  template <typename Query>
+  bool would_undo_change(const Query& query, CoordinatorVersion known_version) const {
+    if constexpr (std::same_as<Query, CommitQuery>) {
+      if (offset_participant_.has_later_offset(query, known_version)) return true;
+    }
+    return fence_.would_undo_change(query, known_version);
   }
 
   // A change has at most two parts of this size, so it fits in an entry.
@@ -413,9 +421,9 @@ class Coordinator final : public vsr::StateMachine {
     if (state_.get_content_size() >= max_size_ && state_.adds_content(query))
       return kPolicyViolation;
     if (!list_deleted_topics(query.offsets).empty()) return kDeletedTopicId;
-    if (query.generation < 0 && query.member_id.empty() && !query.instance_id)
-      return check_creation(query.group_id);
-    if (state_.find_group(query.group_id) == nullptr) return kIllegalGeneration;
+    if (state_.find_group(query.group_id) == nullptr)
+      return query.generation < 0 ? check_creation(query.group_id) : kIllegalGeneration;
+    if (query.generation < 0 && query.member_id.empty() && !query.instance_id) return kNoError;
     const KafkaError error = get_group(query.group_id).admit_commit(query);
     // As in Kafka, a rebalance refuses nothing. The new owners wait for the transaction's end.
     return error == kRebalanceInProgress ? kNoError : error;
@@ -427,6 +435,9 @@ class Coordinator final : public vsr::StateMachine {
         return fence_.has_later_change(commit.group_id, entry.first, commit.origin.version);
       });
       if (commit.offsets.empty()) return;
+      // The update is its sender's first query. This version fences the requests that were
+      // abandoned before it, while origin.version still orders the offsets of transactions.
+      commit.origin.connection_version = fence_.assign_version();
       get_group(commit.group_id);
       record_proposed_offsets(commit.group_id, commit.offsets, commit.origin,
                               /*is_deletion=*/false);

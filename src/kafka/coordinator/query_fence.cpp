@@ -3,6 +3,14 @@
 #include <ranges>
 
 namespace vrlog::kafka {
+namespace {
+
+// Returns when the offset was stored. Only that of a transaction is stored after origin.version.
+CoordinatorVersion get_store_version(const CommitOrigin& origin) {
+  return std::max(origin.version, origin.connection_version);
+}
+
+}  // namespace
 
 CoordinatorVersion QueryFence::assign_version() {
   const std::uint64_t elapsed = (clock_.get_monotonic_time() - start_time_) / kSequenceInterval;
@@ -43,15 +51,16 @@ CoordinatorVersion QueryFence::get_static_member_version(const std::string& grou
 
 bool QueryFence::would_undo_change(const CommitQuery& query,
                                    CoordinatorVersion known_version) const {
-  return has_origin(query.group_id, std::views::keys(query.offsets),
-                    [&](const CommitOrigin& origin) { return origin.version > known_version; });
+  return has_origin(
+      query.group_id, std::views::keys(query.offsets),
+      [&](const CommitOrigin& origin) { return get_store_version(origin) > known_version; });
 }
 
 bool QueryFence::would_undo_change(const DeleteQuery& query,
                                    CoordinatorVersion known_version) const {
   for (const OriginMap* origins : list_origin_maps(query.group_id)) {
     for (const auto& [partition, origin] : *origins) {
-      if (origin.version > known_version) return true;
+      if (get_store_version(origin) > known_version) return true;
     }
   }
   return false;
@@ -60,8 +69,9 @@ bool QueryFence::would_undo_change(const DeleteQuery& query,
 bool QueryFence::would_undo_change(const DeleteOffsetsQuery& query,
                                    CoordinatorVersion known_version) const {
   return std::ranges::any_of(std::views::values(query.partitions), [&](const auto& partitions) {
-    return has_origin(query.group_id, partitions,
-                      [&](const CommitOrigin& origin) { return origin.version > known_version; });
+    return has_origin(query.group_id, partitions, [&](const CommitOrigin& origin) {
+      return get_store_version(origin) > known_version;
+    });
   });
 }
 

@@ -74,26 +74,38 @@ DescribedTransaction describe_record(const Call& call, const TransactionRecord& 
   return result;
 }
 
-// An abort in one partition alone could tear a transaction, so its coordinator ends it first. The
-// partition aborts only what is still open then, which no coordinator knows.
+// Ends the transaction that producer has open in group. The partition commits it if coordinator
+// still stores its commit, and otherwise aborts it.
+void end_decided_transaction(const CallPointer& call, GroupId coordinator, GroupId group,
+                             std::int64_t producer_id, const partition::ParticipantState& producer,
+                             Function<void(KafkaError)> on_done) {
+  auto send_update = [=,
+                      on_done = std::move(on_done)](const TransactionDescription& found) mutable {
+    if (found.error != kNoError && found.error != kTransactionalIdNotFound)
+      return on_done(kNotLeaderOrFollower);
+    const partition::UpdateTransactionRequest update{
+        found.record.make_update(producer.transactional_id, producer_id,
+                                 {producer.position.epoch, producer.position.number + 1})};
+    query_data_partition(
+        *call, group, update,
+        [on_done = std::move(on_done)](KafkaError error, const auto&) mutable { on_done(error); });
+  };
+  query_partition(*call, coordinator, {}, DescribeTransactionQuery{producer.transactional_id},
+                  std::move(send_update));
+}
+
+// An abort in one partition alone could tear a transaction, so its coordinator decides it first.
 void abort_transaction(const CallPointer& call, GroupId group, std::int64_t producer_id,
-                       const partition::TransactionalProducer& producer,
+                       const partition::ParticipantState& producer,
                        Function<void(KafkaError)> on_done) {
   const auto coordinator = locate_transaction(*call, Right::kWrite, producer.transactional_id);
   if (!coordinator) return on_done(coordinator.error());
-  const partition::TransactionPosition position = producer.position;
-  const partition::UpdateTransactionRequest update{
-      {producer.transactional_id, producer_id, {position.epoch, position.number + 1}}};
   query_partition(*call, *coordinator, {},
-                  AbortQuery{{producer.transactional_id, {producer_id}}, position.number},
-                  [call, group, update,
-                   on_done = std::move(on_done)](const TransactionResponse& response) mutable {
+                  AbortQuery{{producer.transactional_id, {producer_id}}, producer.position.number},
+                  [=, on_done = std::move(on_done)](const TransactionResponse& response) mutable {
                     if (response.error != kNoError) return on_done(kNotLeaderOrFollower);
-                    query_data_partition(
-                        *call, group, update,
-                        [on_done = std::move(on_done)](KafkaError error, const auto&) mutable {
-                          on_done(error);
-                        });
+                    end_decided_transaction(call, *coordinator, group, producer_id, producer,
+                                            std::move(on_done));
                   });
 }
 
@@ -107,6 +119,8 @@ void write_abort_marker(const CallPointer& call, GroupId group, ProducerIdentity
         if (error != kNoError || found == reply.producers.end() || !found->second.first_offset)
           return on_done(error);
         if (found->second.position.epoch != identity.epoch) return on_done(kInvalidProducerEpoch);
+        // The transaction may have opened after the client abandoned its request.
+        if (!call->is_client_connected()) return on_done(kRequestTimedOut);
         abort_transaction(call, group, identity.producer_id, found->second, std::move(on_done));
       });
 }

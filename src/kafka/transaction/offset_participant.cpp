@@ -26,12 +26,13 @@ void add_commit(OffsetProducer& producer, const OffsetsCommitted& commit) {
 
 }  // namespace
 
-OffsetProducer OffsetParticipant::get_producer(std::int64_t producer_id) const {
+const OffsetProducer& OffsetParticipant::get_producer(std::int64_t producer_id) const {
+  static const OffsetProducer kUnknownProducer;
   if (const auto found = proposed_.find(producer_id); found != proposed_.end())
     return found->second.producer;
   const OffsetProducer* applied =
       state_.get_transactions().get_offset_producers().find_value(producer_id);
-  return applied != nullptr ? *applied : OffsetProducer{};
+  return applied != nullptr ? *applied : kUnknownProducer;
 }
 
 void OffsetParticipant::store_producer(std::int64_t producer_id, OffsetProducer producer) {
@@ -82,30 +83,53 @@ void OffsetParticipant::execute_update(const partition::TransactionUpdate& updat
   store_producer(update.producer_id, std::move(producer));
 }
 
-std::set<std::int64_t> OffsetParticipant::list_producer_ids() const {
-  std::set<std::int64_t> producer_ids = state_.get_transactions().get_committing_ids();
-  for (const auto& [producer_id, proposed] : proposed_) producer_ids.insert(producer_id);
+std::set<std::int64_t> OffsetParticipant::list_producer_ids(const std::string& group_id) const {
+  const auto& committing_ids = state_.get_transactions().get_committing_ids();
+  std::set<std::int64_t> producer_ids;
+  if (const auto applied = committing_ids.find(group_id); applied != committing_ids.end())
+    producer_ids = applied->second;
+  for (const auto& [producer_id, proposed] : proposed_) {
+    if (std::ranges::count(proposed.producer.commits, group_id, &OffsetsCommitted::group_id) > 0)
+      producer_ids.insert(producer_id);
+  }
   return producer_ids;
+}
+
+std::vector<const OffsetsCommitted*> OffsetParticipant::list_commits(
+    const std::string& group_id) const {
+  std::vector<const OffsetsCommitted*> commits;
+  for (const std::int64_t producer_id : list_producer_ids(group_id)) {
+    for (const OffsetsCommitted& commit : get_producer(producer_id).commits) {
+      if (commit.group_id == group_id) commits.push_back(&commit);
+    }
+  }
+  return commits;
 }
 
 std::set<GroupId> OffsetParticipant::list_pending_partitions(const std::string& group_id,
                                                              const QueryFence& fence) const {
   std::set<GroupId> partitions;
-  for (const std::int64_t producer_id : list_producer_ids()) {
-    const OffsetProducer producer = get_producer(producer_id);
-    for (const OffsetsCommitted& commit : producer.commits) {
-      if (commit.group_id != group_id) continue;
-      for (const auto& [partition, offset] : commit.offsets) {
-        if (!fence.has_later_change(group_id, partition, commit.origin.version))
-          partitions.insert(partition);
-      }
+  for (const OffsetsCommitted* commit : list_commits(group_id)) {
+    for (const auto& [partition, offset] : commit->offsets) {
+      if (!fence.has_later_change(group_id, partition, commit->origin.version))
+        partitions.insert(partition);
     }
   }
   return partitions;
 }
 
+bool OffsetParticipant::has_later_offset(const OffsetsCommitted& commit,
+                                         CoordinatorVersion version) const {
+  return std::ranges::any_of(list_commits(commit.group_id), [&](const OffsetsCommitted* pending) {
+    return pending->origin.version > version &&
+           std::ranges::any_of(pending->offsets, [&](const auto& entry) {
+             return commit.offsets.contains(entry.first);
+           });
+  });
+}
+
 void OffsetParticipant::discard_offsets(const std::string& group_id, const OffsetMap* offsets) {
-  for (const std::int64_t producer_id : list_producer_ids()) {
+  for (const std::int64_t producer_id : list_producer_ids(group_id)) {
     OffsetProducer producer = get_producer(producer_id);
     if (erase_offsets(producer, group_id, offsets))
       store_producer(producer_id, std::move(producer));
@@ -114,9 +138,11 @@ void OffsetParticipant::discard_offsets(const std::string& group_id, const Offse
 
 std::set<GroupId> OffsetParticipant::list_unstable_partitions(const std::string& group_id) const {
   const TransactionState& transactions = state_.get_transactions();
+  const auto committing = transactions.get_committing_ids().find(group_id);
+  if (committing == transactions.get_committing_ids().end()) return {};
   const GroupContent* group = state_.find_group(group_id);
   std::set<GroupId> partitions;
-  for (const std::int64_t producer_id : transactions.get_committing_ids()) {
+  for (const std::int64_t producer_id : committing->second) {
     for (const OffsetsCommitted& commit :
          transactions.get_offset_producers().find_value(producer_id)->commits) {
       if (commit.group_id != group_id) continue;

@@ -30,6 +30,9 @@ class OffsetParticipant {
   // Deleting such an offset would tear that transaction.
   std::set<GroupId> list_pending_partitions(const std::string& group_id,
                                             const QueryFence& fence) const;
+  // Returns whether a transaction has sent an offset for one of the partitions of commit after
+  // version. Storing commit would discard that offset.
+  bool has_later_offset(const OffsetsCommitted& commit, CoordinatorVersion version) const;
   // Removes the partitions of offsets, or all if that is null, from the open transactions. Later
   // commits must have replaced them.
   void discard_offsets(const std::string& group_id, const OffsetMap* offsets);
@@ -44,10 +47,12 @@ class OffsetParticipant {
     std::size_t unapplied_count = 0;
   };
 
-  // Includes each producer that has a commit.
-  std::set<std::int64_t> list_producer_ids() const;
-  // Includes the proposed changes. An unknown producer has the initial state.
-  OffsetProducer get_producer(std::int64_t producer_id) const;
+  // Includes each producer that has a commit for the group.
+  std::set<std::int64_t> list_producer_ids(const std::string& group_id) const;
+  // Includes the proposed changes. The result is valid until the next change.
+  std::vector<const OffsetsCommitted*> list_commits(const std::string& group_id) const;
+  // The same for a producer. An unknown one has the initial state.
+  const OffsetProducer& get_producer(std::int64_t producer_id) const;
   void store_producer(std::int64_t producer_id, OffsetProducer producer);
 
   const CoordinatorState& state_;

@@ -42,15 +42,6 @@ void decide_transaction(TransactionRecord& record, bool is_commit, std::int16_t 
   record.elapsed_ms = 0;
 }
 
-TransactionUpdate make_update(const std::string& transactional_id, const TransactionRecord& applied,
-                              std::int64_t producer_id, TransactionPosition position) {
-  TransactionUpdate update{transactional_id, producer_id, position};
-  for (const DecidedTransaction& decision : applied.decisions) {
-    if (decision.is_commit) update.committed_numbers.push_back(decision.number);
-  }
-  return update;
-}
-
 }  // namespace
 
 std::string get_state_name(const TransactionRecord& record) {
@@ -215,9 +206,9 @@ void TransactionCoordinator::refuse_participants(const AddParticipantsQuery& que
 void TransactionCoordinator::open_participants(const AddParticipantsQuery& query,
                                                TransactionPosition position,
                                                std::uint64_t registration_id) {
-  const TransactionUpdate update = make_update(
-      query.transactional_id, *owner_.state.get_records().find_value(query.transactional_id),
-      query.producer.producer_id, position);
+  const TransactionRecord& applied = *owner_.state.get_records().find_value(query.transactional_id);
+  const TransactionUpdate update =
+      applied.make_update(query.transactional_id, query.producer.producer_id, position);
   for (const GroupId participant : query.participants) {
     send_update(participant, update, [this, registration_id](bool has_succeeded) {
       finish_registration_part(registration_id, has_succeeded);
@@ -368,8 +359,8 @@ void TransactionCoordinator::deliver_decisions(const std::string& transactional_
     if (is_new) {
       for (const GroupId participant : decision.participants) delivery->second[participant] = false;
     }
-    const TransactionUpdate update = make_update(transactional_id, *applied, decision.producer_id,
-                                                 {decision.next_epoch, number + 1});
+    const TransactionUpdate update = applied->make_update(transactional_id, decision.producer_id,
+                                                          {decision.next_epoch, number + 1});
     std::vector<GroupId> participants;
     for (auto& [participant, is_in_flight] : delivery->second) {
       if (!std::exchange(is_in_flight, true)) participants.push_back(participant);

@@ -70,8 +70,8 @@ struct EndQuery : ProducerQuery {
   }
 };
 
-// Aborts an operator's choice of transaction, if it is open. After a success, every participant
-// that the coordinator knows has ended that transaction.
+// Aborts an operator's choice of transaction, if it is open. After a success, that transaction is
+// decided. A participant that is sealed, or whose topic is deleted, can still lack the decision.
 struct AbortQuery : ProducerQuery {
   std::uint64_t number = 0;
 

@@ -65,6 +65,17 @@ struct TransactionRecord {
   bool has_committed(ProducerIdentity producer) const {
     return std::ranges::count(committed_producers, producer) > 0;
   }
+  // Returns the update that moves a participant of the producer with this ID to target. Every
+  // sender must build it here, because a participant aborts each transaction that it omits.
+  partition::TransactionUpdate make_update(const std::string& transactional_id, std::int64_t id,
+                                           partition::TransactionPosition target) const {
+    partition::TransactionUpdate update{transactional_id, id, target};
+    for (const DecidedTransaction& decision : decisions) {
+      if (decision.is_commit && decision.producer_id == id)
+        update.committed_numbers.push_back(decision.number);
+    }
+    return update;
+  }
   bool is_idle() const { return !position.is_open && decisions.empty(); }
 
   static void visit_fields(auto& self, auto& field) {

@@ -12,8 +12,15 @@ void TransactionState::apply_change(OffsetProducerChanged change) {
 
 void TransactionState::store_producer(std::int64_t producer_id,
                                       DatedValue<OffsetProducer> producer) {
-  committing_ids_.erase(producer_id);
-  if (!producer.value.is_idle()) committing_ids_.insert(producer_id);
+  if (const OffsetProducer* previous = offset_producers_.find_value(producer_id)) {
+    for (const OffsetsCommitted& commit : previous->commits) {
+      std::set<std::int64_t>& producer_ids = committing_ids_[commit.group_id];
+      producer_ids.erase(producer_id);
+      if (producer_ids.empty()) committing_ids_.erase(commit.group_id);
+    }
+  }
+  for (const OffsetsCommitted& commit : producer.value.commits)
+    committing_ids_[commit.group_id].insert(producer_id);
   offset_producers_.store_value(producer_id, std::move(producer));
 }
 

@@ -17,8 +17,8 @@ class TransactionState {
 
   const Records& get_records() const { return records_; }
   const OffsetProducers& get_offset_producers() const { return offset_producers_; }
-  // The IDs of the offset producers that have commits.
-  const std::set<std::int64_t>& get_committing_ids() const { return committing_ids_; }
+  // By group ID: the IDs of the offset producers that have commits for it.
+  const auto& get_committing_ids() const { return committing_ids_; }
   bool is_empty() const {
     return records_.get_row_count() + offset_producers_.get_row_count() == 0;
   }
@@ -53,7 +53,7 @@ class TransactionState {
   std::uint32_t hour_count_ = 0;
   Records records_;
   OffsetProducers offset_producers_;
-  std::set<std::int64_t> committing_ids_;
+  std::map<std::string, std::set<std::int64_t>> committing_ids_;
 };
 
 }  // namespace vrlog::kafka
