@@ -120,6 +120,7 @@ struct AgentStatistics {
 class Agent {
  public:
   using AdminCallback = Function<void(Result<nlohmann::json>)>;
+  using SettingsCallback = Function<void(std::optional<std::set<NodeId>> checked_nodes)>;
 
   // Starts to work in the loop's next iteration. get_metadata() holds the cached metadata at once;
   // that version is not published.
@@ -191,6 +192,10 @@ class Agent {
   // another attempt.
   virtual void call_admin_at_version(const std::string& operation, const nlohmann::json& arguments,
                                      MetadataVersion base_version, AdminCallback on_done) = 0;
+  // Runs on_done once every change of a topic that was acknowledged before this call is published,
+  // or with nullopt if the control primary does not confirm that. checked_nodes are known to have
+  // no change that the control group has lost in a restore. The call starts that check for peers.
+  virtual void confirm_topic_settings(const std::set<NodeId>& peers, SettingsCallback on_done) = 0;
   // Calls AgentHost::attest_disk on node, which may be this one. It needs no control quorum.
   virtual void request_attestation(NodeId node, Function<void(Result<>)> on_done) = 0;
   // Calls AgentHost::report_peer_generations on node. It needs no control quorum.

@@ -71,7 +71,8 @@ Status DeleteHandler::find_refusal(const Command& command) const {
 
 Command DeleteHandler::delay_command(const Command& command) const {
   const auto* deletion = std::get_if<DeleteRecordsCommand>(&command);
-  if (deletion == nullptr || context_.config.deletion_delay_ms == 0 || context_.is_disk_full() ||
+  if (deletion == nullptr || context_.config.deletion_delay_ms == 0 ||
+      context_.host.lacks_majority_with_space() ||
       context_.host.get_format_version() < HideRecordsCommand::kFirstVersion) {
     return command;
   }
@@ -92,7 +93,7 @@ void DeleteHandler::handle_tick() {
   propose_commands();
   std::optional<DeleteRecordsCommand> due_deletion;
   for (const HideRecordsCommand& delayed : context_.state.log.delayed_deletions) {
-    if (context_.is_disk_full() ||
+    if (context_.host.lacks_majority_with_space() ||
         context_.get_log_time() - delayed.log_time >= context_.config.deletion_delay_ms) {
       due_deletion = delayed.deletion;
     }
@@ -106,7 +107,7 @@ Duration DeleteHandler::get_idle_duration() const {
   const auto& delayed_deletions = context_.state.log.delayed_deletions;
   if (!deletions_.empty()) return Duration::zero();
   if (delayed_deletions.empty()) return Duration::max();
-  if (context_.is_disk_full()) return Duration::zero();
+  if (context_.host.lacks_majority_with_space()) return Duration::zero();
   const std::int64_t age_ms = context_.get_log_time() - delayed_deletions.front().log_time;
   return std::max<std::int64_t>(context_.config.deletion_delay_ms - age_ms, 0) * 1ms;
 }

@@ -10,8 +10,8 @@ namespace vrlog::partition {
 
 // Answers DeleteRecordsRequest: confirms leadership, reads the batch that contains the offset,
 // and commits a HideRecordsCommand. The DeleteRecordsCommand follows after deletion_delay_ms,
-// unless an UndeleteRecordsRequest comes first. A full disk or an older format version omits the
-// delay.
+// unless an UndeleteRecordsRequest comes first. A majority of full disks or an older format version
+// omits the delay.
 class DeleteHandler {
  public:
   explicit DeleteHandler(Context& context) : context_(context) {}

@@ -6,11 +6,11 @@
 #include "partition/append_handler.h"
 #include "partition/compaction/compactor.h"
 #include "partition/delete_handler.h"
+#include "partition/expirer.h"
 #include "partition/offset_handler.h"
 #include "partition/record_store.h"
 #include "partition/retention.h"
 #include "partition/snapshot.h"
-#include "partition/span_cutter.h"
 #include "partition/transaction_handler.h"
 #include "vsr/protocol_entry.h"
 
@@ -44,6 +44,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
   void set_config(const TopicConfig& config) override {
     const TopicConfig previous = std::exchange(context_.config, config);
     compactor_.handle_config_change(previous);
+    expirer_.handle_config_change(previous);
     if (config.retention_bytes != previous.retention_bytes && may_need_trim())
       context_.host.request_checkpoint();
   }
@@ -171,6 +172,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     offset_handler_.stop_leading();
     delete_handler_.stop_leading();
     compactor_.stop_leading();
+    expirer_.stop_leading();
   }
 
   void handle_request(vsr::Request request, vsr::ReplyCallback on_reply) override {
@@ -214,22 +216,10 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
   }
 
   void handle_tick() override {
-    const LogTime now = context_.get_log_time();
     append_handler_.handle_tick();
     delete_handler_.handle_tick();
     compactor_.handle_tick();
-    if (is_expiry_proposed_) return;
-    TopicConfig config = context_.config;
-    // An operator may have raised the limits, and a deletion cannot be undone.
-    if (!context_.host.has_current_settings()) config.retention_ms = config.retention_bytes = -1;
-    const std::optional<ExpireCommand> command =
-        plan_expiry(context_.state, config, now,
-                    [this](const OversizedSpan& span) { return span_cutter_.find_cut(span); });
-    if (!command || !context_.host.can_propose()) return;
-    is_expiry_proposed_ = true;
-    context_.host.propose_command(
-        format::encode_value(Command(*command), context_.host.get_format_version()), 0,
-        lifetime_.guard_callback([this](vsr::Outcome) { is_expiry_proposed_ = false; }));
+    expirer_.handle_tick();
   }
 
   Duration get_idle_duration() const override {
@@ -344,13 +334,11 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
   FetchHandler fetch_handler_{context_};
   OffsetHandler offset_handler_{context_};
   DeleteHandler delete_handler_{context_};
-  SpanCutter span_cutter_{context_};
+  Expirer expirer_{context_};
   Compactor compactor_{context_};
   SegmentRecordStore record_store_{context_, fetch_handler_};
   // The start of the segments in the checkpoint that is being written.
   Offset checkpoint_start_offset_;
-  bool is_expiry_proposed_ = false;
-  Lifetime lifetime_;
 };
 
 }  // namespace

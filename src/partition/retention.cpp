@@ -26,29 +26,6 @@ std::int64_t get_size_granularity(const TopicConfig& config) {
   return std::max(config.retention_bytes / 4, kMinGranularity);
 }
 
-Offset find_retention_start(const LogState& log, const TopicConfig& config, LogTime now,
-                            CutFinder find_cut) {
-  Offset start = log.start_offset;
-  std::int64_t excess_size = -1;
-  if (config.retention_bytes >= 0) {
-    excess_size = static_cast<std::int64_t>(log.get_retained_size()) - config.retention_bytes;
-  }
-  for (const RetentionSpan& span : log.spans) {
-    const bool is_old = config.retention_ms >= 0 && now - span.last_time > config.retention_ms;
-    if (!is_old && std::cmp_less(excess_size, span.size)) {
-      if (excess_size <= get_size_granularity(config)) break;
-      return std::max(
-          start, find_cut({.range = {start, span.end_offset},
-                           .size = span.size,
-                           .kept_size = span.size - excess_size,
-                           .tolerance = static_cast<std::uint64_t>(get_size_granularity(config))}));
-    }
-    excess_size -= static_cast<std::int64_t>(span.size);
-    start = span.end_offset;
-  }
-  return start;
-}
-
 // A span keeps its size after a cut. Returns the bytes of the first span that config has expired.
 std::uint64_t estimate_cut_size(const LogState& log, const TopicConfig& config) {
   std::uint64_t cut_size = 0;
@@ -80,13 +57,36 @@ std::int64_t get_max_segment_age_ms(const TopicConfig& config) {
   return get_time_granularity_ms(config, max_ms);
 }
 
+Offset find_retention_start(const LogState& log, const TopicConfig& config, LogTime now,
+                            CutFinder find_cut) {
+  Offset start = log.start_offset;
+  std::int64_t excess_size = -1;
+  if (config.retention_bytes >= 0) {
+    excess_size = static_cast<std::int64_t>(log.get_retained_size()) - config.retention_bytes;
+  }
+  for (const RetentionSpan& span : log.spans) {
+    const bool is_old = config.retention_ms >= 0 && now - span.last_time > config.retention_ms;
+    if (!is_old && std::cmp_less(excess_size, span.size)) {
+      if (excess_size <= get_size_granularity(config)) break;
+      return std::max(
+          start, find_cut({.range = {start, span.end_offset},
+                           .size = span.size,
+                           .kept_size = span.size - excess_size,
+                           .tolerance = static_cast<std::uint64_t>(get_size_granularity(config))}));
+    }
+    excess_size -= static_cast<std::int64_t>(span.size);
+    start = span.end_offset;
+  }
+  return start;
+}
+
 std::optional<ExpireCommand> plan_expiry(const PartitionState& state, const TopicConfig& config,
-                                         LogTime now, CutFinder find_cut) {
+                                         LogTime now, Offset start_offset) {
   if (state.log.spans.empty() && state.producers.is_empty()) return std::nullopt;
   const bool is_half_full = state.producers.is_half_full();
   const ExpireCommand command{
       .log_time = now,
-      .start_offset = find_retention_start(state.log, config, now, find_cut),
+      .start_offset = start_offset,
       .min_producer_time = now - (is_half_full ? kShortProducerLifetimeMs : kProducerLifetimeMs)};
   if (command.start_offset > state.log.start_offset ||
       now - state.log.last_expiry_time >= get_expiry_interval_ms(state, config)) {

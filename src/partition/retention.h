@@ -43,11 +43,16 @@ std::uint64_t get_max_segment_size(const TopicConfig& config);
 // The log time after which a segment is sealed, so that its first records can expire on time.
 std::int64_t get_max_segment_age_ms(const TopicConfig& config);
 
-// Returns the command that the primary should propose at now, if any.
-std::optional<ExpireCommand> plan_expiry(const PartitionState& state, const TopicConfig& config,
-                                         LogTime now, CutFinder find_cut);
+// Returns the offset below which config expires the records at now.
+Offset find_retention_start(const LogState& log, const TopicConfig& config, LogTime now,
+                            CutFinder find_cut);
 
-// Returns for how long after now plan_expiry has no command for this state and config.
+// Returns the command that the primary should propose at now, if any. It removes the records below
+// start_offset.
+std::optional<ExpireCommand> plan_expiry(const PartitionState& state, const TopicConfig& config,
+                                         LogTime now, Offset start_offset);
+
+// Returns for how long after now this state and config call for no ExpireCommand.
 Duration compute_expiry_delay(const PartitionState& state, const TopicConfig& config, LogTime now);
 
 // The figures of an OversizedSpan are estimates. They omit what config, the present one, expires.

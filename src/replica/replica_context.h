@@ -3,6 +3,7 @@
 #include "io/running_clock.h"
 #include "replica/checkpoint/snapshot_scheduler.h"
 #include "replica/options.h"
+#include "replica/settings_barrier.h"
 #include "replica/statistics.h"
 #include "replica/transfer/replica_caller.h"
 #include "replica/transfer/transfer_limiter.h"
@@ -58,6 +59,7 @@ struct ReplicaContext {
   std::size_t max_command_size = 0;
   // Until this time, the topic settings count as confirmed by the control group.
   MonotonicTime settings_deadline = MonotonicTime::min();
+  SettingsBarrier settings_barrier{loop};
   // Each tick of the shard reads it, so it also runs for the replicas that get none.
   io::RunningClock running_clock{loop, 3 * options.replica.get_quiescent_interval()};
   SnapshotScheduler snapshots{loop};

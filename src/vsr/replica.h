@@ -115,7 +115,9 @@ class Replica {
   void set_disk_full(bool is_full, MonotonicTime now);
   // Whether a commit needs a peer with a full disk. The primary must then add no retained data.
   bool depends_on_full_peer() const;
-  bool has_full_peer() const;
+  // Counts only connected members.
+  std::size_t count_full_peers() const;
+  bool has_full_peer() const { return count_full_peers() > 0; }
   // Confirms the leadership as a kBarrier entry would, but with one exchange of heartbeats and no
   // write.
   void start_leadership_check(MonotonicTime now);

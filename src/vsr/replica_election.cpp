@@ -144,10 +144,9 @@ bool Replica::is_saving_space() const {
          count_storing_peers(full_disk_commit_) >= membership_.get_majority_size();
 }
 
-bool Replica::has_full_peer() const {
-  return std::ranges::any_of(peers_, [](const Peer& peer) {
-    return peer.heartbeat.is_disk_full && peer.is_connected_member();
-  });
+std::size_t Replica::count_full_peers() const {
+  return peers_.count_peers(
+      [](const Peer& peer) { return peer.heartbeat.is_disk_full && peer.is_connected_member(); });
 }
 
 bool Replica::depends_on_full_peer() const {

@@ -45,6 +45,9 @@ class StateMachineHost {
   virtual LeaderEpoch get_min_leader_epoch() const { return {}; }
   // While this is true the state machine refuses requests that add retained data.
   virtual bool is_disk_full() const = 0;
+  // Whether so many members have a full disk that the others are no majority. Unlike is_disk_full,
+  // neither a handover nor the return of a member can end it.
+  virtual bool lacks_majority_with_space() const { return is_disk_full(); }
   // These two depend only on this replica's own disk. The first is about the records of a state
   // transfer, and the second about a repair that extends a file.
   virtual bool has_transfer_space() const { return !is_disk_full(); }
@@ -53,6 +56,12 @@ class StateMachineHost {
   virtual bool is_sealed() const { return false; }
   // False while the topic's settings may have changed without this node's knowledge.
   virtual bool has_current_settings() const { return true; }
+  // Returns the ID of a settings barrier. A removal of records needs one that starts after the
+  // records were selected. It costs nothing unless it is polled, and needs no cancellation.
+  virtual std::uint64_t start_settings_barrier() { return 0; }
+  // For a primary. Returns whether the state machine has every change of its settings that was
+  // acknowledged before the barrier started. Each call that returns false renews the attempt.
+  virtual bool poll_settings_barrier(std::uint64_t /*id*/) { return true; }
   // Answers kNotExecuted to every request that is waiting or on its way. Not for use inside
   // handle_request or flush_requests.
   virtual void refuse_requests_in_flight() {}

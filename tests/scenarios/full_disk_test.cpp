@@ -46,6 +46,32 @@ TEST(FullDisks, TwoPurgeNoDeletedTopic) {
   EXPECT_TRUE(result || has_error(result, ErrorCode::kNotFound)) << result.error().message;
 }
 
+Result<Json> undelete_records_after_full_disks(const NodeIds& full_nodes,
+                                               const NodeIds& down_nodes) {
+  FaultCluster cluster(make_options());
+  cluster.append_value(1, "hidden");
+  cluster.retry_request(1, make_deletion(1));
+  cluster.kill_nodes(down_nodes);
+  fill_disks(cluster, full_nodes);
+  cluster.run_for(10s);
+  cluster.start_nodes(down_nodes);
+  cluster.run_for(5s);
+  return cluster.try_admin(2, "partition.undelete_records",
+                           {{"topic", "events"}, {"partition", 0}});
+}
+
+// Bug 1210.
+TEST(FullDisks, OneEndsNoDelayOfDeleteRecords) {
+  EXPECT_EQ(require_value(undelete_records_after_full_disks({1}, {})).at("start_offset"), 0);
+  EXPECT_EQ(require_value(undelete_records_after_full_disks({1}, {3})).at("start_offset"), 0);
+  EXPECT_EQ(require_value(undelete_records_after_full_disks({2}, {3})).at("start_offset"), 0);
+}
+
+TEST(FullDisks, MajorityEndsDelayOfDeleteRecords) {
+  for (const NodeIds& nodes : {NodeIds{1, 2}, NodeIds{2, 3}})
+    EXPECT_TRUE(has_error(undelete_records_after_full_disks(nodes, {}), ErrorCode::kNotFound));
+}
+
 void remove_indexes(environment::FileSystem& files) {
   for (const std::string& path : files.list_files()) {
     if (path.ends_with(".index")) files.remove_tree(path);

@@ -10,6 +10,7 @@
 #include "control/agent/metadata_recovery.h"
 #include "control/agent/partition_survey.h"
 #include "control/agent/producer_ids.h"
+#include "control/agent/settings_confirmer.h"
 #include "control/agent/version_survey.h"
 #include "control/primary/primary.h"
 
@@ -140,6 +141,10 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
                              MetadataVersion base_version, AdminCallback on_done) override {
     admin_.call_operation(operation, arguments, base_version,
                           make_posting_callback(std::move(on_done)));
+  }
+
+  void confirm_topic_settings(const std::set<NodeId>& peers, SettingsCallback on_done) override {
+    settings_confirmer_.confirm_settings(peers, std::move(on_done));
   }
 
   void request_attestation(NodeId node, Function<void(Result<>)> on_done) override {
@@ -344,6 +349,8 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
       on_reply(make_snapshot_reply(*cache_.get_published(), request));
     } else if (request.operation == PartitionSurvey::kOperation) {
       on_reply(partition_survey_.make_reply(request));
+    } else if (request.operation == SettingsConfirmer::kOperation) {
+      on_reply(settings_confirmer_.make_reply());
     } else if (request.operation == MetadataFollower::kWaitOperation) {
       cache_.expedite_version(request.base_version);
       cache_.wait_for_version(
@@ -371,6 +378,7 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
   LeaderTracker leaders_{context_, cache_};
   Session session_{context_, cache_, discovery_, leaders_};
   PartitionSurvey partition_survey_{context_, cache_, session_};
+  SettingsConfirmer settings_confirmer_{context_, cache_, session_};
   MetadataFollower follower_{context_, cache_, discovery_};
   AdminClient admin_{context_, cache_, discovery_, session_, follower_};
   bool is_creating_consumer_topic_ = false;

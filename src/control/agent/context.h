@@ -28,6 +28,11 @@ struct AgentContext {
     return delay - Duration(loop.generate_random() % ((delay.count() / 2) + 1));
   }
 
+  // Whether node has answered a call with error, as a release without the operation does.
+  bool is_refusal(NodeId node, const Error& error) const {
+    return error.code != ErrorCode::kTimeout && network.is_connected(node, net::Lane::kRequest);
+  }
+
   void refuse_join(const Error& error) {
     if (!std::exchange(is_stopped, true)) host.handle_join_refusal(error);
   }

@@ -15,6 +15,10 @@ class MetadataCache {
   const ClusterMetadata& get_latest() const { return latest_; }
   const std::shared_ptr<const ClusterMetadata>& get_published() const { return published_; }
   bool is_stored() const { return !is_writing_ && written_version_ == latest_.version; }
+  // Whether the published topics are those of version, or later ones.
+  bool has_published_topics(MetadataVersion version) const {
+    return latest_.version >= version && published_->version >= std::min(version, topics_version_);
+  }
   // Not empty once the node has joined, even if it has lost its copy of the metadata.
   ClusterId get_cluster_id() const;
 

@@ -55,8 +55,7 @@ void PartitionSurvey::request_topics(NodeId node, Function<void(Result<PeerTopic
 }
 
 bool PartitionSurvey::is_refusal(NodeId node, const Result<AdminReply>& reply) const {
-  return !reply && reply.error().code != ErrorCode::kTimeout &&
-         context_.network.is_connected(node, net::Lane::kRequest);
+  return !reply && context_.is_refusal(node, reply.error());
 }
 
 // Every release answers this call.

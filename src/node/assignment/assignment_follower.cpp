@@ -3,6 +3,7 @@
 #include "control/metadata_changes.h"
 #include "format/features.h"
 #include "node/assignment/replica_follower.h"
+#include "node/loop_callback.h"
 #include "partition/partition.h"
 
 namespace vrlog::node {
@@ -43,7 +44,17 @@ AssignmentFollower::AssignmentFollower(const Dependencies& dependencies, const R
                  .caller = dependencies.caller,
                  .disk_id = dependencies.disk_id,
                  .send_heartbeats = dependencies.send_heartbeats},
-                {resources.volume, resources.loop, resources.limiter, *this}, recovered) {}
+                {resources.volume, resources.loop, resources.limiter, *this}, recovered) {
+  replicas_.get_context().settings_barrier.set_requester(
+      [&dependencies](std::set<NodeId> peers, replica::SettingsBarrier::Callback on_done) {
+        // The reply follows the metadata through the shard's queue of tasks.
+        dependencies.node.call_agent(
+            [peers = std::move(peers), reply = bind_to_loop(dependencies.loop, std::move(on_done))](
+                control::Agent& agent) mutable {
+              agent.confirm_topic_settings(peers, std::move(reply));
+            });
+      });
+}
 
 void AssignmentFollower::apply_metadata(std::shared_ptr<const control::ClusterMetadata> metadata) {
   const bool was_registered = metadata_ && is_process_registered();

@@ -35,10 +35,11 @@ void CompactionPass::run_job(Job job, Step step) {
       make_step<Value>(std::move(step)));
 }
 
-CompactionPass::CompactionPass(Context& context, Offset scan_end, std::uint32_t slice_count,
-                               Committer commit, Callback on_done)
+CompactionPass::CompactionPass(Context& context, Offset scan_end, LogTime time,
+                               std::uint32_t slice_count, Committer commit, Callback on_done)
     : context_(context),
       scan_end_(scan_end),
+      time_(time),
       slice_count_(slice_count),
       commit_(std::move(commit)),
       on_done_(std::move(on_done)),
@@ -76,8 +77,7 @@ PassPlan CompactionPass::make_plan(Offset rewrite_end) const {
       .segment_start = log_.get_segment_start(),
       .rewrite_end = rewrite_end,
       .scan_end = std::max(scan_end_, rewrite_end),
-      .tombstone_end =
-          log_.compaction.find_end_at_time(context_.get_log_time() - policy.delete_retention_ms),
+      .tombstone_end = log_.compaction.find_end_at_time(time_ - policy.delete_retention_ms),
       .is_invisible =
           [aborted_ranges = log_.transactions.list_aborted_ranges(log_.start_offset, scan_end_)](
               BatchView batch) { return batch.is_marker() || is_aborted(batch, aborted_ranges); },

@@ -16,10 +16,10 @@ class CompactionPass {
   // Must report whether command has taken effect.
   using Committer = Function<void(CompactCommand, Callback)>;
 
-  // The pass compacts the records below scan_end. It reads them once for each of slice_count sets
-  // of keys. on_done never runs inside this call, and may destroy the pass.
-  CompactionPass(Context& context, Offset scan_end, std::uint32_t slice_count, Committer commit,
-                 Callback on_done);
+  // The pass compacts the records below scan_end, as of time. It reads them once for each of
+  // slice_count sets of keys. on_done never runs inside this call, and may destroy the pass.
+  CompactionPass(Context& context, Offset scan_end, LogTime time, std::uint32_t slice_count,
+                 Committer commit, Callback on_done);
   ~CompactionPass();
 
  private:
@@ -59,6 +59,7 @@ class CompactionPass {
   Context& context_;
   const LogState& log_ = context_.state.log;
   Offset scan_end_;
+  LogTime time_;
   std::uint32_t slice_count_;
   // That of the ranges which the pass has read or committed. Any other makes its next command fail.
   std::uint64_t revision_ = log_.compaction.revision;

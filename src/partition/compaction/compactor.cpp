@@ -14,6 +14,7 @@ constexpr Duration kMinPassInterval = 500ms;
 constexpr std::uint32_t kMaxBackoffCount = 7;
 // Passes that only remove tombstones take at most a tenth of the time.
 constexpr int kTombstonePassIntervalFactor = 9;
+constexpr Duration kMinBarrierPollInterval = 5ms;
 constexpr Duration kFullDiskPollInterval = 10s;
 constexpr std::uint32_t kMaxSliceCount = 64;
 // Log time can stand still while a timer runs, so a longer wait gains nothing.
@@ -48,6 +49,7 @@ bool Compactor::is_enabled() const {
 }
 
 void Compactor::cancel_pass() {
+  selection_.reset();
   pass_lifetime_.reset();
   waiting_command_.reset();
   pass_.reset();
@@ -72,6 +74,7 @@ void Compactor::review_log() {
   // No event reports the end of these states.
   if (!is_enabled() || !context_.host.has_current_settings() || context_.ranges.has_missing_file())
     return schedule_review(5 * kReviewInterval);
+  if (selection_) return poll_barrier();
   const LogTime now = context_.get_log_time();
   TopicConfig config = context_.config;
   // A full disk admits no append that could reach the dirty ratio.
@@ -94,23 +97,40 @@ void Compactor::review_log() {
     return schedule_review(std::min({delay, get_delay(schedule.review_time, {}) + 1ms,
                                      schedule.dirty_time ? kFullDiskPollInterval : delay}));
   }
-  pass_lifetime_.emplace();
-  context_.cache.get_compaction_queue().acquire_permit(
-      pass_lifetime_->guard_callback(std::bind_front(&Compactor::start_pass, this)));
+  start_barrier();
 }
 
-void Compactor::start_pass(Permit permit) {
-  permit_ = std::move(permit);
+// The records may have been appended after a change of the policy that this node does not have yet.
+void Compactor::start_barrier() {
   // The pass then frees all but the last batches of the present segment.
   context_.should_start_segment = true;
-  const Offset scan_end =
-      find_compactable_end(log_, context_.config.compaction.value(), context_.get_log_time());
+  const LogTime now = context_.get_log_time();
+  selection_ = {.scan_end = find_compactable_end(log_, context_.config.compaction.value(), now),
+                .time = now,
+                .barrier_id = context_.host.start_settings_barrier()};
+  poll_barrier();
+}
+
+// A change of the policy cancels the pass.
+void Compactor::poll_barrier() {
+  if (!context_.host.poll_settings_barrier(selection_->barrier_id)) {
+    const Duration age = (context_.get_log_time() - selection_->time) * 1ms;
+    return schedule_review(std::clamp(age, kMinBarrierPollInterval, 5 * kReviewInterval));
+  }
+  pass_lifetime_.emplace();
+  context_.cache.get_compaction_queue().acquire_permit(pass_lifetime_->guard_callback(
+      std::bind_front(&Compactor::start_pass, this, *std::exchange(selection_, std::nullopt))));
+}
+
+void Compactor::start_pass(const Selection& selection, Permit permit) {
+  permit_ = std::move(permit);
+  const Offset scan_end = selection.scan_end;
   const auto commit = [this](CompactCommand command, CompactionPass::Callback on_done) {
     waiting_command_.emplace(std::move(command), std::move(on_done));
     handle_tick();
   };
   pass_ = std::make_unique<CompactionPass>(
-      context_, scan_end, slice_count_, commit,
+      context_, scan_end, selection.time, slice_count_, commit,
       std::bind_front(&Compactor::finish_pass, this, scan_end, context_.loop.get_monotonic_time()));
 }
 

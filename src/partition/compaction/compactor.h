@@ -27,16 +27,27 @@ class Compactor {
  private:
   static constexpr Duration kReviewInterval = 200ms;
 
+  // The records of the next pass. A settings barrier follows their selection.
+  struct Selection {
+    Offset scan_end;
+    LogTime time;
+    std::uint64_t barrier_id = 0;
+  };
+
   bool is_enabled() const;
   void cancel_pass();
   void schedule_review(Duration delay);
   void review_log();
-  void start_pass(Permit permit);
+  void start_barrier();
+  void poll_barrier();
+  void start_pass(const Selection& selection, Permit permit);
   void finish_pass(Offset scan_end, MonotonicTime start_time, const Result<>& result);
 
   Context& context_;
   const LogState& log_ = context_.state.log;
   std::unique_ptr<io::Timer> timer_;
+  // Exists until its barrier has passed.
+  std::optional<Selection> selection_;
   // Exists from the request for a permit until the end of the pass.
   std::optional<Lifetime> pass_lifetime_;
   Permit permit_;

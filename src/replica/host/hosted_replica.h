@@ -175,6 +175,11 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   bool is_disk_full() const override {
     return context_.store.is_disk_full() || replica_.depends_on_full_peer();
   }
+  bool lacks_majority_with_space() const override {
+    const std::size_t full_count =
+        replica_.count_full_peers() + (context_.store.is_disk_full() ? 1 : 0);
+    return 2 * full_count >= replica_.get_membership().members.size();
+  }
   bool has_transfer_space() const override {
     return !context_.store.is_disk_full() && !is_move_short_of_space();
   }
@@ -184,6 +189,13 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   }
   bool is_sealed() const override { return replica_.is_sealed(); }
   bool has_current_settings() const override { return get_time() < context_.settings_deadline; }
+  std::uint64_t start_settings_barrier() override {
+    return context_.settings_barrier.get_next_id();
+  }
+  bool poll_settings_barrier(std::uint64_t id) override {
+    return context_.settings_barrier.poll_request(id, replica_.get_progress(),
+                                                  replica_.get_membership().get_majority_size());
+  }
   void refuse_requests_in_flight() override { publish_location(); }
   void report_fatal_error(const Error& error) override;
   void request_checkpoint() override { checkpointer_.request_checkpoint(); }
