@@ -257,20 +257,45 @@ Result<std::optional<NodeRecord>> read_node_record(io::Disk& disk, DirectoryOpti
   return directory.node;
 }
 
-std::optional<std::uint64_t> find_wal_size(io::Disk& disk, const DirectoryOptions& options,
-                                           const NodeRecord& node) {
+std::optional<ShardRecord> read_shard_record(io::Disk& disk, const DirectoryOptions& options,
+                                             const NodeRecord& node, std::uint32_t shard_index) {
   DataDirectory directory;
   directory.options = options;
   directory.node = node;
+  ReadErrors errors;
+  const auto slots = make_empty_shard(directory, shard_index)
+                         .image->table->read_slots(disk, options.support.versions, errors);
+  if (!slots || !slots->front().content) return std::nullopt;
+  const auto* record = std::get_if<ShardRecord>(&*slots->front().content);
+  return record != nullptr ? std::optional(*record) : std::nullopt;
+}
+
+std::optional<std::uint64_t> find_wal_size(io::Disk& disk, const DirectoryOptions& options,
+                                           const NodeRecord& node) {
   for (std::uint32_t index = 0; index < node.shard_count; ++index) {
-    ReadErrors errors;
-    const auto slots = make_empty_shard(directory, index)
-                           .image->table->read_slots(disk, options.support.versions, errors);
-    if (!slots || !slots->front().content) continue;
-    if (const auto* record = std::get_if<ShardRecord>(&*slots->front().content))
-      return record->wal.size;
+    if (const auto record = read_shard_record(disk, options, node, index)) return record->wal.size;
   }
   return std::nullopt;
+}
+
+Result<> check_tables_are_portable(io::Disk& disk, const DirectoryOptions& options) {
+  // The boot of any release reports a directory that it cannot read.
+  const std::optional<NodeRecord> node = read_node_record(disk, options).value_or(std::nullopt);
+  for (std::uint32_t index = 0; node && index < node->shard_count; ++index) {
+    const std::string path = get_shard_path(options.path, index);
+    // Decoding a table takes CPU time from the running node.
+    const auto file = disk.open_file(path + "/records-0", {});
+    if (file && (*file)->get_size().value_or(UINT64_MAX) <= kMaxPortableSlotCount * kSlotSize)
+      continue;
+    const std::optional<ShardRecord> record = read_shard_record(disk, options, *node, index);
+    if (!record || record->slot_count <= kMaxPortableSlotCount) continue;
+    return make_error(ErrorCode::kRefused,
+                      "path={} has slot_count={}, and releases up to 1.6.0 discard the WAL of a "
+                      "shard with more than {}; raise shard_count, or move replicas away and "
+                      "restart the node",
+                      path, record->slot_count, kMaxPortableSlotCount);
+  }
+  return {};
 }
 
 Result<DataDirectory> inspect_directory(io::Disk& disk, const DirectoryOptions& options) {

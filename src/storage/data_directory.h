@@ -108,6 +108,13 @@ bool is_storage_name(std::string_view name);
 // Reads only the node record, without the lock. Returns nullopt for an empty directory.
 Result<std::optional<NodeRecord>> read_node_record(io::Disk& disk, DirectoryOptions options);
 
+// Reads only the record table, without the lock. Returns nullopt unless the record is intact.
+std::optional<ShardRecord> read_shard_record(io::Disk& disk, const DirectoryOptions& options,
+                                             const NodeRecord& node, std::uint32_t shard_index);
+
+// Returns kRefused if a shard has more than kMaxPortableSlotCount slots. It takes no lock.
+Result<> check_tables_are_portable(io::Disk& disk, const DirectoryOptions& options);
+
 // Returns the size of the WAL of the first shard that has an intact record.
 std::optional<std::uint64_t> find_wal_size(io::Disk& disk, const DirectoryOptions& options,
                                            const NodeRecord& node);

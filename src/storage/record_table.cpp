@@ -6,7 +6,7 @@
 namespace vrlog::storage {
 namespace {
 
-constexpr std::uint64_t kMaxTableSize = 64 << 20;
+constexpr std::uint64_t kMaxTableSize = kMaxSlotCount * kSlotSize;
 // Writing this many unchanged blocks between two changed ones is faster than a second write.
 constexpr std::uint32_t kMaxMergedGap = 32;
 

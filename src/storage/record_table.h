@@ -11,6 +11,10 @@ namespace vrlog::storage {
 
 inline constexpr std::size_t kSlotSize = 512;
 inline constexpr std::uint32_t kSlotsPerBlock = io::kBlockSize / kSlotSize;
+// Releases up to 1.6.0 discard the WAL of a shard with a larger table, so none grows beyond this.
+inline constexpr std::uint32_t kMaxPortableSlotCount = 1 << 17;
+// A boot accepts this many, because those releases grew their own tables without a bound.
+inline constexpr std::uint32_t kMaxSlotCount = 1 << 21;
 // Copies 0 and 1 are one pair, and copies 2 and 3 the other.
 inline constexpr std::size_t kPairSize = 2;
 

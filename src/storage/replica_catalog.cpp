@@ -1,5 +1,6 @@
 #include "storage/replica_catalog.h"
 
+#include "base/log.h"
 #include "base/probe.h"
 #include "storage/shard_recovery.h"
 
@@ -149,11 +150,22 @@ void ReplicaCatalog::assign_free_slots() {
     slot.index = free_slots_.extract(free_slots_.begin()).value();
     write_initial_record(slot);
   }
-  if (unassigned_slots_.empty() || std::exchange(is_table_growing_, true)) return;
+  if (unassigned_slots_.empty() || is_table_growing_) return;
+  const std::uint32_t first_index = context_.record.slot_count;
+  // Within the limit on partitions, replicas that are being deleted hold the missing slots.
+  if (first_index >= kMaxPortableSlotCount) {
+    if (!std::exchange(has_logged_full_table_, true)) {
+      log_warning("event=record_table_full path={:?} slot_count={} effect={:?}", context_.path,
+                  first_index, "a new replica waits until another is deleted");
+    }
+    return;
+  }
+  is_table_growing_ = true;
   // New slots are written, then counted in the shard's record, and only then used.
   hit_probe<"storage.record_table_grown">();
-  const std::uint32_t first_index = context_.record.slot_count;
-  const std::size_t added_count = std::max<std::size_t>(unassigned_slots_.size(), first_index / 2);
+  const std::size_t added_count =
+      std::min<std::size_t>(std::max<std::size_t>(unassigned_slots_.size(), first_index / 2),
+                            kMaxPortableSlotCount - first_index);
   const auto slot_count = static_cast<std::uint32_t>(
       first_index + ((added_count + kSlotsPerBlock - 1) / kSlotsPerBlock * kSlotsPerBlock));
   auto use_slots = [this, first_index, slot_count] {

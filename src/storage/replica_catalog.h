@@ -56,6 +56,7 @@ class ReplicaCatalog {
   std::set<std::uint32_t> free_slots_;
   std::deque<ReplicaSlot*> unassigned_slots_;
   bool is_table_growing_ = false;
+  bool has_logged_full_table_ = false;
   Lifetime lifetime_;
 };
 

@@ -11,18 +11,24 @@
 namespace vrlog::storage {
 namespace {
 
-constexpr std::uint32_t kMaxSlotCount = 1 << 17;
-
 // In WalRecord::reported_damage, this value plus a position states that only the declared writes
 // from that position on have made any head unknown.
 constexpr std::uint64_t kLossPositionBase = std::uint64_t{1} << 63U;
 
-bool is_valid_shard_record(const ShardRecord& record) {
+// record has valid checksums and two equal copies, so a value outside its range is not damage.
+Result<> check_shard_record(const ShardRecord& record, std::string_view path) {
   const WalRecord& wal = record.wal;
-  return record.slot_count > 0 && record.slot_count <= kMaxSlotCount &&
-         record.slot_count % kSlotsPerBlock == 0 && is_valid_wal_size(wal.size) &&
-         wal.tail >= wal.size && wal.tail < UINT64_MAX / 2 && wal.tail % io::kBlockSize == 0 &&
-         wal.durable_position % io::kBlockSize == 0 && wal.durable_position - wal.tail <= wal.size;
+  if (record.slot_count > 0 && record.slot_count <= kMaxSlotCount &&
+      record.slot_count % kSlotsPerBlock == 0 && is_valid_wal_size(wal.size) &&
+      wal.tail >= wal.size && wal.tail < UINT64_MAX / 2 && wal.tail % io::kBlockSize == 0 &&
+      wal.durable_position % io::kBlockSize == 0 && wal.durable_position - wal.tail <= wal.size)
+    return {};
+  return make_error(ErrorCode::kRefused,
+                    "the intact shard record of path={} has a value that this build does not "
+                    "support among slot_count={}, wal_size={}, tail={} and durable_position={}; "
+                    "start the build that wrote it, or empty the data directory to refill the node "
+                    "from its peers",
+                    path, record.slot_count, wal.size, wal.tail, wal.durable_position);
 }
 
 void mark_head_unknown(ReplicaImage& replica, bool may_be_torn = false) {
@@ -98,11 +104,12 @@ class ShardInspector {
     std::vector<OpenedSlot> slots =
         TRY(image_.table->read_slots(disk_, get_versions(), read_errors_));
     const auto* record = slots[0].content ? std::get_if<ShardRecord>(&*slots[0].content) : nullptr;
-    image_.needs_new_wal = record == nullptr || !is_valid_shard_record(*record);
+    image_.needs_new_wal = record == nullptr;
     if (image_.needs_new_wal) {
       add_finding("the shard record has no two equal copies, so the WAL cannot be read");
       image_.record.slot_count = slots.size();
     } else {
+      TRY(check_shard_record(*record, image_.path));
       image_.record = *record;
     }
     slots.resize(image_.record.slot_count);

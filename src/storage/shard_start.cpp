@@ -21,6 +21,19 @@ std::uint32_t allocate_slot(ShardImage& image) {
   return image.free_slots.extract(image.free_slots.begin()).value();
 }
 
+// Makes a table that an earlier release has grown too far readable for that release again. The
+// files keep the free slots until the next boot, when no shard record counts them any more.
+void shrink_oversized_table(ShardImage& image) {
+  const auto first_excess = image.free_slots.lower_bound(kMaxPortableSlotCount);
+  const std::int64_t excess_count = std::int64_t{image.record.slot_count} - kMaxPortableSlotCount;
+  if (excess_count <= 0 || std::distance(first_excess, image.free_slots.end()) != excess_count)
+    return;
+  log_info("event=record_table_shrunk path={:?} previous={} slot_count={}", image.path,
+           image.record.slot_count, kMaxPortableSlotCount);
+  image.free_slots.erase(first_excess, image.free_slots.end());
+  image.record.slot_count = kMaxPortableSlotCount;
+}
+
 Result<> write_replica_records(ShardImage& image) {
   RecordTable& table = *image.table;
   for (const std::uint32_t index : image.lost_slots) {
@@ -173,6 +186,7 @@ Result<> start_shard(io::EventLoop& loop, RecoveredShard& shard) {
   TRY(prepare_wal_end_file(disk, image));
   TRY(sync_last_log_file(disk, image));
   TRY(prepare_replica_directories(disk, image));
+  shrink_oversized_table(image);
   image.table->convert_slots(image.record.slot_count, image.format_level);
   TRY(write_shard_record(image, WalPhase::kOpen));
   shard.wal_position = image.scan.head + image.record.wal.discarded_size;

@@ -6,6 +6,7 @@
 #include "net/peer_network.h"
 #include "node/directory_check.h"
 #include "node/process/certificate_monitor.h"
+#include "node/process/disk_probe.h"
 #include "node/process/upgrade_socket.h"
 #include "node/schemas.h"
 #include "storage/data_directory.h"
@@ -104,6 +105,22 @@ storage::DirectoryOptions make_inspection_options(const NodeOptions& options, st
           .support = make_format_support(options.format_versions),
           .should_lock = false,
           .storage = options.storage};
+}
+
+Result<> check_earlier_release(const NodeOptions& options, const BuildInfo& successor) {
+  if (successor.id == options.build_id ||
+      (successor.version != "1.5.0" && successor.version != "1.6.0"))
+    return {};
+  const std::vector<std::string> paths = options.list_data_directories();
+  const std::vector<std::string> hung_paths =
+      paths.size() > 1 ? find_hung_directories(paths, options.disk_failure_timeout)
+                       : std::vector<std::string>{};
+  for (const std::string& path : paths) {
+    if (std::ranges::count(hung_paths, path) > 0) continue;
+    TRY(storage::check_tables_are_portable(io::get_linux_disk(),
+                                           make_inspection_options(options, path)));
+  }
+  return {};
 }
 
 Result<> run_preflight(const NodeConfig& config, const PreflightRequest& request) {

@@ -14,4 +14,7 @@ storage::DirectoryOptions make_inspection_options(const NodeOptions& options,
 // peer refuses it. It changes nothing, and the node may be running.
 Result<> run_preflight(const NodeConfig& config, const PreflightRequest& request);
 
+// Checks for the running node what the preflight of successor, an earlier release, overlooks.
+Result<> check_earlier_release(const NodeOptions& options, const BuildInfo& successor);
+
 }  // namespace vrlog::node

@@ -3,6 +3,7 @@
 
 #include "node/process/connection_transfer.h"
 #include "node/process/node_process.h"
+#include "node/process/preflight.h"
 #include "node/process/restart_permit.h"
 #include "node/process/successor_process.h"
 #include "node/process/upgrade_socket.h"
@@ -65,6 +66,7 @@ class Upgrade {
     preflight_ = TRY(make_preflight_request(process_));
     report_progress("running the preflight of " + request_.binary);
     TRY(start_successor(request_.binary));
+    TRY(check_earlier_release(runtime_.get_config().options, successor_->get_hello().build));
     TRY(wait_for_permit());
     was_caught_up_ = runtime_.wait_until_caught_up(kHealthCheckTimeout).has_value();
     report_progress("handing over primaries");
@@ -267,10 +269,12 @@ Result<bool> serve_upgrade(NodeProcess& process, Channel command) {
 
 Result<BuildInfo> check_upgrade(NodeProcess& process, const std::string& binary) {
   const PreflightRequest request = TRY(make_preflight_request(process));
-  return TRY(SuccessorProcess::start_process(binary, process.runtime.get_source(), request,
-                                             &process.signals))
-      ->get_hello()
-      .build;
+  BuildInfo build = TRY(SuccessorProcess::start_process(binary, process.runtime.get_source(),
+                                                        request, &process.signals))
+                        ->get_hello()
+                        .build;
+  TRY(check_earlier_release(process.runtime.get_config().options, build));
+  return build;
 }
 
 }  // namespace vrlog::node
