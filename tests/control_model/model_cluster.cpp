@@ -4,6 +4,7 @@
 #include "control/admin/operations.h"
 #include "control/policy/placement.h"
 #include "control/primary/admission.h"
+#include "control_model/missing_references.h"
 
 namespace vrlog::control {
 
@@ -28,6 +29,9 @@ Result<Json> ModelCluster::try_operation(std::string_view name, const Json& argu
   const MetadataVersion version = get_metadata().version;
   const Result<std::string> result = run_operation(view, name, serialize_json(arguments));
   EXPECT_TRUE(result || get_metadata().version == version) << name << " failed after a change";
+  if (get_metadata().version != version) {
+    EXPECT_THAT(list_missing_references(get_metadata()), testing::IsEmpty()) << "after " << name;
+  }
   return result.and_then(parse_json);
 }
 

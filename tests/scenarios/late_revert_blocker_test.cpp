@@ -1,5 +1,7 @@
 // A partition reports its revert blocker, such as a transactional record, after the revert's start.
 #include "control/policy/formats.h"
+#include "control/policy/topic_lifecycle.h"
+#include "control_model/missing_references.h"
 #include "control_model/model_cluster.h"
 
 namespace vrlog::control {
@@ -37,6 +39,11 @@ class LateRevertBlocker : public testing::Test {
     report_blocker();
     advance_format_change(cluster.view);
     ASSERT_FALSE(formats.pending_revert);
+  }
+
+  void purge_topic(const std::string& name) {
+    remove_topics(cluster.view, {cluster.get_metadata().find_topic(name)->id});
+    EXPECT_THAT(list_missing_references(cluster.get_metadata()), testing::IsEmpty());
   }
 
   int get_version(const std::string& topic) const {
@@ -90,6 +97,60 @@ TEST_F(LateRevertBlocker, CancelsTheRevertBeforeACoordinatorConverts) {
   EXPECT_EQ(get_version("canary"), kTransactionVersion - 1);
   EXPECT_TRUE(has_error(cluster.try_operation("upgrade.revert", poll),
                         ErrorCode::kFailedPrecondition, "uses transactions"));
+}
+
+// Bug 4205.
+TEST_F(LateRevertBlocker, PurgeOfTheLastSelectedTopicEndsTheRevert) {
+  finalize_version(kTransactionVersion);
+  cluster.create_topic("other", 1, 3);
+  cluster.call_operation("upgrade.revert", {{"topics", {"canary", "other"}}});
+  purge_topic("other");
+  ASSERT_TRUE(formats.pending_revert);
+  EXPECT_THAT(formats.pending_revert->topics,
+              testing::ElementsAre(cluster.get_metadata().find_topic("canary")->id));
+  purge_topic("canary");
+  EXPECT_FALSE(formats.pending_revert);
+  report_conversion();
+  EXPECT_EQ(formats.level.value, kTransactionVersion);
+  EXPECT_EQ(get_version("events"), kTransactionVersion);
+}
+
+// Bug 4205.
+TEST_F(LateRevertBlocker, RevertThatNamesARemovedTopicEnds) {
+  finalize_version(kTransactionVersion);
+  cluster.call_operation("upgrade.revert", {{"topics", {"canary"}}});
+  // As release 1.6.0 has done.
+  cluster.view.change_metadata(
+      {.deleted_topics = {cluster.get_metadata().find_topic("canary")->id}});
+  report_conversion();
+  EXPECT_FALSE(formats.pending_revert);
+  EXPECT_EQ(get_version("events"), kTransactionVersion);
+}
+
+// Bug 4205.
+TEST_F(LateRevertBlocker, PurgeOfTheLastSelectedTopicEndsTheFinalize) {
+  finalize_version(kTransactionVersion - 1);
+  for (std::uint32_t node = 1; node <= 3; ++node)
+    cluster.start_node(node, "newer", kTransactionVersion);
+  cluster.report_groups();
+  cluster.call_operation("upgrade.finalize", {{"topics", {"canary"}}});
+  ASSERT_TRUE(formats.pending_finalize);
+  purge_topic("canary");
+  report_conversion();
+  EXPECT_EQ(formats.floor.value, kTransactionVersion - 1);
+  EXPECT_EQ(get_version("events"), kTransactionVersion - 1);
+}
+
+// Bug 5204.
+TEST_F(LateRevertBlocker, RefusedUndeleteNamesTheSetting) {
+  finalize_version(kTransactionVersion);
+  cluster.call_operation("topic.alter", {{"name", "canary"},
+                                         {"config", {{"message.timestamp.after.max.ms", "1000"}}}});
+  cluster.call_operation("topic.delete", {{"name", "canary"}});
+  cluster.call_operation("upgrade.revert", revert);
+  report_conversion();
+  EXPECT_TRUE(has_error(cluster.try_operation("topic.undelete", {{"name", "canary"}}),
+                        ErrorCode::kFailedPrecondition, "message.timestamp.after.max.ms"));
 }
 
 // Bug 5942.

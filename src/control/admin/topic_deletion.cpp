@@ -110,13 +110,14 @@ Result<Json> undelete_topic(ClusterView& view, const Arguments& arguments) {
   const bool is_forced = TRY(arguments.get_value("force", false));
   TRY(check_new_name(view, topic, new_name, is_forced));
   // A deleted topic does not block a revert.
-  if (const FormatVersion version =
-          std::min(topic.format_version, view.get_metadata().get_format_version());
-      !find_topic_revert_blocker(topic, version).empty()) {
+  const FormatVersion version =
+      std::min(topic.format_version, view.get_metadata().get_format_version());
+  if (const std::string blocker = find_topic_revert_blocker(topic, version); !blocker.empty()) {
+    // The blocker's remedy, which follows the semicolon, is that for a revert.
     return make_error(ErrorCode::kFailedPrecondition,
-                      "topic {:?} is a mirror target or has a max.message.bytes above 8MiB, which "
-                      "format version {} lacks; run `vrlog upgrade finalize`",
-                      name, version);
+                      "topic {:?} cannot be restored, because format version {} does not support "
+                      "{}; run `vrlog upgrade finalize`",
+                      name, version, blocker.substr(0, blocker.find(';')));
   }
   if (!is_forced) TRY(check_consumers_can_follow(view, topic, new_name));
   restore_topic(view, topic, new_name);

@@ -381,7 +381,28 @@ void cancel_pending_finalize(ClusterView& view) {
   change_formats(view, formats);
 }
 
+void deselect_topics(ClusterView& view, const std::vector<TopicId>& removed_topics) {
+  const auto is_removed = [&](TopicId id) {
+    return !view.get_metadata().topics.contains(id) || std::ranges::count(removed_topics, id) > 0;
+  };
+  FormatState formats = view.get_metadata().formats;
+  // An empty selection means every topic, so the change ends with its last one.
+  if (auto& finalize = formats.pending_finalize) {
+    if (std::erase_if(finalize->topics, is_removed) == 0) return;
+    if (finalize->topics.empty()) return cancel_pending_finalize(view);
+  } else if (auto& revert = formats.pending_revert) {
+    const std::size_t selected_count = std::erase_if(revert->topics, is_removed);
+    if (selected_count + std::erase_if(revert->older_topics, is_removed) == 0) return;
+    if (selected_count > 0 && revert->topics.empty()) revert.reset();
+  } else {
+    return;
+  }
+  change_formats(view, formats);
+}
+
 void advance_format_change(ClusterView& view) {
+  // Release 1.6.0 leaves a purged topic selected.
+  deselect_topics(view, {});
   FormatState formats = view.get_metadata().formats;
   if (const std::optional<PendingFinalize>& pending = formats.pending_finalize) {
     if (!list_finalize_blockers(view, pending->version).empty()) {

@@ -32,6 +32,10 @@ Result<> check_revert(const ClusterView& view, FormatVersion version,
 // Gives up a finalize that has changed no topic yet.
 void cancel_pending_finalize(ClusterView& view);
 
+// Takes removed_topics, and the topics that the metadata lacks, out of a pending finalize or
+// revert.
+void deselect_topics(ClusterView& view, const std::vector<TopicId>& removed_topics);
+
 // Takes the second step of a finalize or revert once the nodes have reported the first.
 void advance_format_change(ClusterView& view);
 // Returns the version to which a revert of topics must go to undo their last finalize.

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "control/metadata_format.h"
+#include "control/policy/formats.h"
 #include "control/policy/merge_report.h"
 #include "control/policy/topic_merge.h"
 #include "format/encoder.h"
@@ -151,6 +152,7 @@ Result<std::vector<std::string>> merge_metadata(ClusterView& view, const Metadat
   MetadataDelta records = select_records(view, copy);
   clear_newer_fields(records, version);
   // A removal frees the name, even if another topic of its delta has taken that.
+  deselect_topics(view, records.deleted_topics);
   view.change_metadata({.deleted_topics = std::exchange(records.deleted_topics, {})});
   view.change_metadata(std::move(records));
   // The next tick starts the timers of the merged topics, as after a failover.

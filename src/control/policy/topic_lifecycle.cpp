@@ -1,4 +1,5 @@
 #include "control/policy/topic_lifecycle.h"
+#include "control/policy/formats.h"
 
 #include "base/epoch_clock.h"
 #include "base/log.h"
@@ -294,6 +295,7 @@ void restore_topic(ClusterView& view, const Topic& topic, const std::string& nam
 
 void remove_topics(ClusterView& view, const std::vector<TopicId>& topics) {
   if (topics.empty()) return;
+  deselect_topics(view, topics);
   // The first removal records all names.
   MetadataDelta delta = make_released_names_delta(view.get_metadata(), topics);
   for (const TopicId topic : topics) {
