@@ -6,6 +6,7 @@
 #include "control/metadata_changes.h"
 #include "control/policy/formats.h"
 #include "node/replica_scan.h"
+#include "partition/partition.h"
 
 namespace vrlog::node {
 namespace {
@@ -44,10 +45,23 @@ bool has_unconverted_closed_replica(replica::ReplicaSet& set,
       });
 }
 
+// Returns whether the releases without Feature::kCompaction can read the replica's segments, if its
+// format admits them. Otherwise it starts to convert the segments.
+bool convert_segments(replica::HostedReplica& replica) {
+  auto* partition = dynamic_cast<partition::Partition*>(&replica.get_machine());
+  if (partition == nullptr ||
+      has_feature(replica.get_protocol().get_durable_state().format_version, Feature::kCompaction))
+    return true;
+  if (replica.is_installing()) return false;
+  const std::optional<bool> has_gap = partition->poll_expired_gap();
+  if (has_gap == true && !replica.get_checkpointer().is_busy())
+    replica.get_checkpointer().rewrite_checkpoint();
+  return has_gap == false;
+}
+
 // What a scan of a shard's replicas has found so far.
 struct Conversion {
-  void add_replica(const replica::HostedReplica& replica,
-                   const control::ClusterMetadata& metadata) {
+  void add_replica(replica::HostedReplica& replica, const control::ClusterMetadata& metadata) {
     const control::Topic* topic = metadata.find_topic(replica.get_group().topic);
     const format::DurableState& state = replica.get_protocol().get_durable_state();
     // A sealed group may never commit again, so finalize leaves it at its version.
@@ -57,7 +71,8 @@ struct Conversion {
     }
     if (topic == nullptr || state.format_version != topic->format_version ||
         state.checkpoint.entry.op < replica.get_format_change_op() ||
-        has_unapplied_format_change(replica.get_protocol()) || replica.get_protocol().get_fork()) {
+        has_unapplied_format_change(replica.get_protocol()) || replica.get_protocol().get_fork() ||
+        !convert_segments(replica)) {
       is_complete = false;
     }
     const control::NodeInfo* node = metadata.find_node(state.identity.node);
@@ -98,7 +113,7 @@ void collect_shard_report(Shard& shard,
       [&](replica::ReplicaSet& set) { return has_unconverted_closed_replica(set, *metadata); });
   scan_replicas(
       shard,
-      [conversion, metadata](const replica::HostedReplica& replica, const auto& /*set*/) {
+      [conversion, metadata](replica::HostedReplica& replica, const auto& /*set*/) {
         conversion->add_replica(replica, *metadata);
       },
       [&shard, conversion, on_done = std::move(on_done)](bool is_complete) mutable {

@@ -139,9 +139,10 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     context_.ranges.handle_checkpoint_durable();
     // A segment that was written under the present limits is never worth the copy, unless a
     // compaction pass has left only its last batches.
-    segments_.get_trimmer().schedule_trim(
-        checkpoint_start_offset_,
-        ends_compaction_pass() ? 0 : get_max_segment_size(context_.config));
+    std::optional<std::uint64_t> min_size =
+        ends_compaction_pass() ? 0 : get_max_segment_size(context_.config);
+    if (segments_.get_gap_finder().has_found_gap()) min_size.reset();
+    segments_.get_trimmer().schedule_trim(checkpoint_start_offset_, min_size);
     if (checkpoint_start_offset_ < log_.get_segment_start()) context_.host.request_checkpoint();
   }
 
@@ -154,6 +155,11 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     if (version < CompactCommand::kFirstVersion && compactor_.has_proposals())
       return "a compaction that is in progress; try again";
     return log_.find_revert_blocker(version);
+  }
+
+  std::optional<bool> poll_expired_gap() override {
+    const std::optional<bool> has_gap = segments_.get_gap_finder().poll_gap();
+    return has_gap == true && segments_.get_trimmer().is_trimming() ? std::nullopt : has_gap;
   }
 
   void start_leading() override {

@@ -38,6 +38,11 @@ class Partition : public vsr::StateMachine {
   // Call it on every replica. Retention deletes nothing before the first call.
   virtual void set_config(const TopicConfig& config) = 0;
 
+  // Deleted batches with mirrored gaps stay in their block, which release 1.5.0 then cannot read.
+  // Returns whether retained records share a block with one, or nullopt while that block is being
+  // read or replaced. After true, the next checkpoint starts its replacement.
+  virtual std::optional<bool> poll_expired_gap() = 0;
+
   // The log start offset and the high watermark, as of the last applied entry.
   virtual vsr::OffsetRange get_offset_range() const = 0;
   virtual PartitionStatistics get_statistics() const = 0;

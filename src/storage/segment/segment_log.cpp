@@ -81,6 +81,7 @@ void SegmentLog::close_segments(Task on_closed) {
   writer_.stop_writing();
   compressor_.stop_rewriting();
   trimmer_.stop_trimming();
+  gap_finder_.stop_reading();
   writer_.wait_for_job([this, on_closed = std::move(on_closed)]() mutable {
     // A read can store an index that it rebuilt.
     reader_.wait_for_jobs([this, on_closed = std::move(on_closed)]() mutable {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "storage/segment/expired_gap_finder.h"
 #include "storage/segment/segment_recovery.h"
 #include "storage/segment/segment_repairer.h"
 #include "storage/segment/segment_trimmer.h"
@@ -23,6 +24,7 @@ class SegmentLog {
   SegmentRetention& get_retention() { return retention_; }
   const SegmentRetention& get_retention() const { return retention_; }
   SegmentTrimmer& get_trimmer() { return trimmer_; }
+  ExpiredGapFinder& get_gap_finder() { return gap_finder_; }
   SegmentRepairer& get_repairer() { return repairer_; }
   const SegmentRepairer& get_repairer() const { return repairer_; }
   // Starts no more writes or deletions, and reports when those in flight have ended.
@@ -102,6 +104,7 @@ class SegmentLog {
                       reader_, *maintenance_queue_, compressor_};
   SegmentRetention retention_{parts_};
   SegmentTrimmer trimmer_{parts_, retention_};
+  ExpiredGapFinder gap_finder_{parts_};
   SegmentRepairer repairer_{parts_};
   DamageMarkers damage_markers_{parts_};
   SegmentRecovery recovery_{*this, parts_, retention_, damage_markers_};

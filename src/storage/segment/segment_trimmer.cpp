@@ -41,7 +41,7 @@ void log_postponed_trim(GroupId group, const Error& error) {
 struct SegmentTrimmer::Trim {
   SegmentName old_name;
   Offset start;
-  std::uint64_t min_size = 0;
+  std::optional<std::uint64_t> min_size;
   Offset limit;
   std::uint64_t truncation_count = 0;
   // Held during an attempt. Only jobs touch the members after it while one is in flight.
@@ -81,7 +81,7 @@ struct SegmentTrimmer::Trim {
   }
 };
 
-void SegmentTrimmer::schedule_trim(Offset start, std::uint64_t min_size) {
+void SegmentTrimmer::schedule_trim(Offset start, std::optional<std::uint64_t> min_size) {
   const SegmentTable& table = parts_.table;
   const std::pair request(start, min_size);
   if (trim_) {
@@ -90,7 +90,7 @@ void SegmentTrimmer::schedule_trim(Offset start, std::uint64_t min_size) {
   }
   if (is_stopped_ || start != table.get_start() || start >= table.get_end() ||
       table.get_first_base_offset() >= start || table.count_segments_below(start) > 0 ||
-      std::exchange(last_request_, request) == request)
+      (std::exchange(last_request_, request) == request && min_size))
     return;
   trim_ = std::make_shared<Trim>(Trim{.old_name = table.get_name(start),
                                       .start = start,
@@ -179,7 +179,7 @@ void SegmentTrimmer::open_copy(std::uint64_t prefix_size) {
       make_step([this, prefix_size] {
         if (trim_->copy) return copy_batches();
         record_hole(trim_->old_name, trim_->start, prefix_size);
-        end_attempt(false);
+        end_attempt(!trim_->min_size);
       }));
 }
 

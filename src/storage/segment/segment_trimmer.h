@@ -16,8 +16,10 @@ class SegmentTrimmer {
       : parts_(parts), retention_(retention) {}
 
   // Call it when a checkpoint with this start has become durable. It trims if the prefix takes more
-  // than min_size bytes, and repeats a failed attempt until the start changes.
-  void schedule_trim(Offset start, std::uint64_t min_size);
+  // than min_size bytes, and repeats a failed attempt until the start changes. Without
+  // min_size, it also trims a prefix inside the first block, and a hole does not end the trim.
+  void schedule_trim(Offset start, std::optional<std::uint64_t> min_size);
+  bool is_trimming() const { return trim_ != nullptr; }
   // Punches a hole below the start without waiting for a checkpoint. Call it after each write that
   // finds no space. Until a boot has applied that start again, it can take the hole for damage.
   void deallocate_expired_prefix();
@@ -27,6 +29,7 @@ class SegmentTrimmer {
 
  private:
   struct Trim;
+  using Request = std::pair<Offset, std::optional<std::uint64_t>>;
 
   // Whether the log still begins at the trim's start, in the file that it copies.
   bool is_current() const;
@@ -45,9 +48,9 @@ class SegmentTrimmer {
   std::shared_ptr<Trim> trim_;
   std::unique_ptr<io::Timer> timer_;
   // The arguments of the last call of schedule_trim that found no trim running.
-  std::pair<Offset, std::uint64_t> last_request_;
+  Request last_request_;
   // A checkpoint that became durable during a trim.
-  std::optional<std::pair<Offset, std::uint64_t>> next_request_;
+  std::optional<Request> next_request_;
   // Held while deallocate_expired_prefix works, so that no rewrite replaces the file.
   Permit deallocation_permit_;
   // The start of its last attempt.
