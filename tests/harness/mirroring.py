@@ -25,6 +25,20 @@ def get_refusal(source, target, *arguments):
     return run_mirror(source, target, *arguments, expected_status=1).stderr
 
 
+def run_interrupted_mirror(source, target, *arguments):
+    """Like a mirror that is killed after an append, it leaves the stored progress behind."""
+    partition = TopicPartition(TOPIC, 0)
+    with open_consumer(target, group_id="vrlog-mirror") as consumer:
+        progress = consumer.committed(partition, metadata=True)
+        run_mirror(source, target, *arguments)
+        consumer.commit({partition: progress})
+
+
+def replace_handler(kafka, old_handler, new_handler):
+    [request_type] = [key for key, handler in kafka.handlers.items() if handler == old_handler]
+    kafka.handlers[request_type] = new_handler
+
+
 def write_properties(directory, *lines):
     """Returns the options that pass lines to a mirror."""
     (path := directory / "source.properties").write_text("\n".join(lines))
@@ -101,6 +115,25 @@ def read_records(cluster, topic=TOPIC):
 def read_values(cluster):
     """Returns the offset and the value of each record."""
     return [(record[1], record[5]) for record in read_records(cluster)]
+
+
+def read_table(cluster):
+    """Returns the last value of each key that is not deleted. kafka-python shows markers too."""
+    table = {record[4].decode(): record[5] for record in read_records(cluster)
+             if not record[4].startswith(b"\0")}
+    return {key: value.decode() for key, value in table.items() if value is not None}
+
+
+def write_keys(cluster, *lines):
+    """Appends one batch of KEY:VALUE lines."""
+    cluster.produce_lines(TOPIC, lines, "--key-separator", ":")
+
+
+def append_keys(log, *lines):
+    """Appends a batch to a MockLog for each KEY:VALUE line. An empty value makes a tombstone."""
+    for line in lines:
+        key, value = line.encode().split(b":")
+        log.append_values([value or None], key=key)
 
 
 def wait_for_copy(source, target, topic=TOPIC):

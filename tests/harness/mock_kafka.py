@@ -6,6 +6,7 @@ import ssl
 import struct
 import time
 import uuid
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -45,8 +46,9 @@ class MockLog:
     def end_offset(self) -> int:
         return max(self.batches[-1][0] if self.batches else 0, self.start_offset)
 
-    def append_values(self, values: list[bytes], offset_step: int = 1, key: bytes | None = None,
-                      is_transactional: bool = False, attributes: int = 0) -> None:
+    def append_values(self, values: Sequence[bytes | None], offset_step: int = 1,
+                      key: bytes | None = None, is_transactional: bool = False,
+                      attributes: int = 0) -> None:
         builder = DefaultRecordBatchBuilder(2, 0, is_transactional, PRODUCER_ID, 0, 0, 1 << 30)
         for index, value in enumerate(values):
             builder.append(index * offset_step, 1000 + index, key, value, [])
@@ -62,6 +64,10 @@ class MockLog:
         self.append_values(values, is_transactional=True)
         self.append_values([struct.pack(">hi", 0, 0)], key=struct.pack(">hh", 0, is_committed),
                            is_transactional=True, attributes=CONTROL_BIT)
+
+    def remove_batch(self, offset: int) -> None:
+        """Like compaction, for a batch that ends with offset and is not the last."""
+        self.batches = [batch for batch in self.batches if batch[0] != offset + 1]
 
 
 class MockKafka(socketserver.ThreadingTCPServer):

@@ -14,7 +14,7 @@ inline constexpr std::string_view kRenumberAdvice =
     "--renumber copies the remaining records with new offsets, and translates committed offsets";
 
 using RetentionKeysByTopic = std::map<std::string, std::set<std::string>>;
-// By topic and retention key, the reason why a lower limit of the source is not copied.
+// By topic and removal key, the reason why a stricter value of the source is not copied.
 using ProtectedLimits = std::map<std::string, Properties>;
 
 // What the parts of a mirror share. Only the main thread uses the clients.
@@ -34,12 +34,19 @@ struct MirrorContext {
   std::map<std::string, std::uint64_t> target_topic_ids;
   // By topic, as of the last listing.
   std::map<std::string, CodecRequirement> codec_requirements;
-  // The limits that are no lower in the source than the target enforces, as of the last listing.
+  // The removal keys that are no stricter in the source than the target enforces, as of the last
+  // listing.
   RetentionKeysByTopic keys_within_source_retention;
   // The topics whose copy can have offsets without records, as of the last listing.
   std::set<std::string> sparse_topics;
-  // The topics that compaction can have removed a copied record from, also under an earlier policy.
+  // The topics that this process has seen with cleanup.policy=compact on either side.
   std::set<std::string> compacted_topics;
+  // The delete.retention.ms of each source topic that can compact, as of the last listing.
+  std::map<std::string, std::int64_t> tombstone_retentions_ms;
+  // The source's values of kRemovalKeys by topic, as of the last listing.
+  std::map<std::string, Properties> removal_settings;
+  // The explicit ones of them, for each topic whose copy can remove a new record by them.
+  std::map<std::string, Properties> guarded_settings;
 };
 
 }  // namespace vrlog::cli

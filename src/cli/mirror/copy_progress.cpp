@@ -1,18 +1,11 @@
 #include "cli/mirror/copy_progress.h"
 
 #include "base/checksum.h"
-#include "cli/output.h"
 
 namespace vrlog::cli {
 namespace {
 
 constexpr std::string_view kCopiedOffsetsPrefix = "vrlog-mirror.commits.";
-
-Commit make_commit(const Json& metadata) {
-  // No partition passes it, so the group never has a lag. A double holds it exactly.
-  constexpr std::int64_t kOffset = (std::int64_t{1} << 53U) - 1;
-  return {kOffset, metadata.dump(-1, ' ', false, Json::error_handler_t::replace)};
-}
 
 void visit_fields(auto& progress, auto visit_field) {
   visit_field("source_cluster_id", progress.source_cluster_id);
@@ -42,6 +35,12 @@ CopyProgress parse_progress(const Commit& commit) {
   });
   if (json.contains("anchor"))
     progress.anchor = {json["anchor"].at(0), Checksum{json["anchor"].at(1).get<std::uint64_t>()}};
+  progress.has_history = json.value("has_history", false);
+  progress.was_compacted = json.value("was_compacted", false);
+  if (json.contains("tombstone_check")) {
+    const Json& check = json.at("tombstone_check");
+    progress.tombstone_check = {check.at(0), check.at(1), check.at(2)};
+  }
   return progress;
 }
 
@@ -55,6 +54,12 @@ Json parse_copied_offsets(const GroupCommits& copied_offsets, const PartitionId&
 
 }  // namespace
 
+Commit make_mirror_commit(const Json& metadata) {
+  // No partition passes it, so the group never has a lag. A double holds it exactly.
+  constexpr std::int64_t kOffset = (std::int64_t{1} << 53U) - 1;
+  return {kOffset, metadata.dump(-1, ' ', false, Json::error_handler_t::replace)};
+}
+
 GroupCommits encode_progress(const ProgressMap& progress) {
   GroupCommits commits;
   for (const auto& [id, entry] : progress) {
@@ -67,8 +72,12 @@ GroupCommits encode_progress(const ProgressMap& progress) {
       }
     });
     if (entry.anchor) json["anchor"] = {entry.anchor->source_offset, entry.anchor->checksum.value};
+    json["has_history"] = entry.has_history;
+    json["was_compacted"] = entry.was_compacted;
+    const TombstoneCheck& check = entry.tombstone_check;
+    json["tombstone_check"] = {check.time_ms, check.source_offset, check.retention_ms};
     node::store_mirror_lag(entry.lag, json);
-    commits[id] = make_commit(json);
+    commits[id] = make_mirror_commit(json);
   }
   return commits;
 }
@@ -92,7 +101,7 @@ GroupCommits remove_final_lags(const GroupCommits& commits) {
     const std::optional<node::MirrorLag> lag = node::load_mirror_lag(json);
     if (!lag || lag->expiry_time) continue;
     node::erase_mirror_lag(json);
-    changed_commits[id] = make_commit(json);
+    changed_commits[id] = make_mirror_commit(json);
   }
   return changed_commits;
 }
@@ -106,7 +115,7 @@ Commit encode_copied_offsets(const std::vector<std::int64_t>& offsets,
                              const std::optional<std::string>& source_topic_id) {
   Json elements = offsets;
   if (source_topic_id) elements.push_back(*source_topic_id);
-  return make_commit(elements);
+  return make_mirror_commit(elements);
 }
 
 bool has_copied_offset(const GroupCommits& copied_offsets, const PartitionId& id,

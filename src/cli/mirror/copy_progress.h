@@ -4,6 +4,7 @@
 
 #include "cli/mirror/partition_id.h"
 #include "cli/mirror/record_identity.h"
+#include "cli/output.h"
 #include "node/mirror_lag.h"
 
 // What a mirror stores in the target. It is the metadata of commits in groups of its own, so it is
@@ -12,6 +13,24 @@ namespace vrlog::cli {
 
 // Holds the CopyProgress of each partition. It is also the prefix of the mirror's other groups.
 inline constexpr const char* kPositionGroup = node::kMirrorProgressGroup;
+
+// Holds the SourceHistory of each partition. Its prefix keeps releases 1.5.0 and 1.6.0 from copying
+// it.
+inline constexpr const char* kHistoryGroup = "vrlog-mirror.commits.history";
+
+inline WallTime get_system_time() {
+  return std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now());
+}
+
+// See TombstoneGuard. The defaults are those of a copy that nothing has checked.
+struct TombstoneCheck {
+  // The source's offsets from source_offset on were appended after this wall time.
+  std::int64_t time_ms = 0;
+  // The copy has missed no tombstone below it.
+  std::int64_t source_offset = 0;
+  // The lowest delete.retention.ms that was seen since then in a source that compacts.
+  std::int64_t retention_ms = INT64_MAX;
+};
 
 // How far a partition was a verified copy of its source.
 struct CopyProgress {
@@ -30,11 +49,16 @@ struct CopyProgress {
   std::optional<std::int64_t> first_renumbered_offset;
   // The source could not be identified here, so the target's earlier records may be of another log.
   std::optional<std::int64_t> last_gap_offset;
-  // Has a key if, since the topic's last promotion, it was new or enforced no higher limit than the
-  // source. Until then, a lower limit of the source is no change: it may be that of a standby.
+  // Has a key if, since the topic's last promotion, it was new or enforced no more lenient value
+  // than the source. Until then, a stricter one of the source is no change: it may be a standby's.
   std::optional<std::set<std::string>> followed_retention_keys;
   // The last record that was compared. It stands for that record once the target has deleted it.
   std::optional<RecordIdentity> anchor;
+  // The mirror that stored this also kept the SourceHistory, unlike those up to release 1.6.0.
+  bool has_history = false;
+  // A mirror has seen cleanup.policy=compact on either side.
+  bool was_compacted = false;
+  TombstoneCheck tombstone_check;
   // Only the target reads it.
   node::MirrorLag lag;
 
@@ -45,6 +69,8 @@ struct CopyProgress {
 
 using ProgressMap = std::map<PartitionId, CopyProgress>;
 
+// For a group of the mirror's own.
+Commit make_mirror_commit(const Json& metadata);
 GroupCommits encode_progress(const ProgressMap& progress);
 // Omits the commits that are no CopyProgress.
 ProgressMap decode_progress(const GroupCommits& commits);

@@ -32,9 +32,12 @@ class Mirror {
       if (error.code == ErrorCode::kFailedPrecondition &&
           topics_.remove_promoted_topics().value_or(false))
         continue;
+      record_divergence(result.error());
       if (abandon_failed_topic(result.error().topic, error)) continue;
-      context_.status.set_problem(TRY(describe_transient_error(error)));
-      if (suspend_unavailable_topics()) continue;
+      if (!result.error().is_restart) {
+        context_.status.set_problem(TRY(describe_transient_error(error)));
+        if (suspend_unavailable_topics()) continue;
+      }
       const MonotonicTime now = std::chrono::steady_clock::now();
       if (context_.status.get_copied_record_count() > initial_count) progress_time = now;
       if (!has_followed_ && now - progress_time >= context_.options.timeout)
@@ -45,6 +48,14 @@ class Mirror {
   }
 
  private:
+  void record_divergence(const MirrorError& error) {
+    if (!error.diverged_index) return;
+    const Result<> stored = store_divergence(context_.target, {error.topic, *error.diverged_index},
+                                             context_.source->get_cluster_id());
+    if (!stored)
+      context_.status.print_notice("the divergence is not stored: " + stored.error().message);
+  }
+
   // A following mirror continues without the topic of a final error, unless it is the last.
   bool abandon_failed_topic(const std::string& topic, const Error& error) {
     const bool is_final = error.code == ErrorCode::kFailedPrecondition;
@@ -124,7 +135,9 @@ class Mirror {
       context_.source_groups = TRY(create_source_groups(context_.options.source_properties));
     codec_requirements_ = context_.codec_requirements;
     promotion_counts_ = context_.promotion_counts;
-    compacted_topics_ = context_.compacted_topics;
+    tombstone_retentions_ms_ = context_.tombstone_retentions_ms;
+    removal_settings_ = context_.removal_settings;
+    guarded_settings_ = context_.guarded_settings;
     sparse_topics_ = context_.sparse_topics;
     target_topic_ids_ = context_.target_topic_ids;
     ProgressTracker tracker(context_);
@@ -172,6 +185,8 @@ class Mirror {
       }
       const MirrorResult<bool> is_unchanged = sync_metadata(tracker, topics);
       if (is_unchanged && !*is_unchanged) return {};
+      if (!is_unchanged && (is_unchanged.error().is_restart || is_unchanged.error().diverged_index))
+        return tl::unexpected(is_unchanged.error());
       context_.status.set_problem(
           is_unchanged ? describe_omitted_topics()
                        : TRY(attach_topic(is_unchanged.error().topic,
@@ -201,11 +216,13 @@ class Mirror {
 
   // Reads the settings and commits, verifies the source, and only then applies them. Returns
   // whether topics are still the partitions to copy, and none was promoted, replaced or given
-  // another codec during the session.
+  // another codec or removal setting during the session.
   MirrorResult<bool> sync_metadata(ProgressTracker& tracker, const TopicSizes& topics) {
     if (TRY(topics_.prepare_topics()) != topics || context_.promotion_counts != promotion_counts_ ||
         context_.target_topic_ids != target_topic_ids_ ||
-        context_.compacted_topics != compacted_topics_ ||
+        context_.tombstone_retentions_ms != tombstone_retentions_ms_ ||
+        context_.removal_settings != removal_settings_ ||
+        context_.guarded_settings != guarded_settings_ ||
         context_.sparse_topics != sparse_topics_ ||
         context_.codec_requirements != codec_requirements_)
       return false;
@@ -227,7 +244,9 @@ class Mirror {
   // As of the start of the session.
   decltype(MirrorContext::promotion_counts) promotion_counts_;
   decltype(MirrorContext::target_topic_ids) target_topic_ids_;
-  decltype(MirrorContext::compacted_topics) compacted_topics_;
+  decltype(MirrorContext::tombstone_retentions_ms) tombstone_retentions_ms_;
+  decltype(MirrorContext::removal_settings) removal_settings_;
+  decltype(MirrorContext::guarded_settings) guarded_settings_;
   decltype(MirrorContext::sparse_topics) sparse_topics_;
   decltype(MirrorContext::codec_requirements) codec_requirements_;
   // The error of the last topic that was abandoned.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <type_traits>
 #include <utility>
@@ -17,6 +18,10 @@ struct MirrorError {
   Error reason;
   // Empty if the error can concern every topic.
   std::string topic;
+  // The partition of topic in which the source was seen to differ from the copy.
+  std::optional<std::int32_t> diverged_index;
+  // Nothing has failed, but the session has to start again.
+  bool is_restart = false;
 };
 
 template <typename Value = void>
@@ -25,6 +30,13 @@ using MirrorResult = tl::expected<Value, MirrorError>;
 inline tl::unexpected<MirrorError> attach_topic(const std::string& topic,
                                                 tl::unexpected<Error> error) {
   return tl::unexpected(MirrorError(std::move(error.value()), topic));
+}
+
+inline tl::unexpected<MirrorError> request_restart(const std::string& topic) {
+  tl::unexpected<MirrorError> error =
+      attach_topic(topic, make_error(ErrorCode::kUnavailable, "topic {:?} has changed", topic));
+  error.value().is_restart = true;
+  return error;
 }
 
 template <typename Value>

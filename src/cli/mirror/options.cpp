@@ -33,7 +33,7 @@ std::vector<Option> make_mirror_options() {
        "Copy the groups that the source lists, although it may hide others from its user.",
        ValueType::kFlag},
       {"--skip-groups", "Copy no committed offsets.", ValueType::kFlag},
-      {"--skip-settings", "Do not read the source's topic settings.", ValueType::kFlag},
+      {"--skip-settings", "Copy no topic settings.", ValueType::kFlag},
       make_list("--config", "A topic setting that replaces the source's.", ValueType::kKeyValue),
       {"--replicas", "The replicas of each partition of a new topic.", ValueType::kPositive},
       {.name = "--compression",

@@ -20,6 +20,12 @@ struct PartitionId {
   auto operator<=>(const PartitionId&) const = default;
 };
 
+// The offsets [start, end) of a partition.
+struct PartitionRange {
+  std::int64_t start = 0;
+  std::int64_t end = 0;
+};
+
 using OffsetMap = std::map<PartitionId, std::int64_t>;
 // Partition counts by topic.
 using TopicSizes = std::map<std::string, std::int32_t>;
@@ -30,11 +36,6 @@ inline std::vector<PartitionId> list_partitions(const TopicSizes& topics) {
     for (std::int32_t index = 0; index < partition_count; ++index) ids.push_back({topic, index});
   }
   return ids;
-}
-
-inline bool contains_topic(const std::set<PartitionId>& ids, const std::string& topic) {
-  const auto first = ids.lower_bound({topic, 0});
-  return first != ids.end() && first->topic == topic;
 }
 
 struct Commit {

@@ -14,7 +14,7 @@ namespace vrlog::cli {
 #define VRLOG_RDKAFKA_FUNCTIONS(FUNCTION) \
   FUNCTION(AdminOptions_destroy) FUNCTION(AdminOptions_new) FUNCTION(AdminOptions_set_broker) \
   FUNCTION(AdminOptions_set_request_timeout) FUNCTION(ConfigEntry_name) \
-  FUNCTION(ConfigEntry_synonyms) \
+  FUNCTION(ConfigEntry_synonyms) FUNCTION(ConfigResource_name) \
   FUNCTION(ConfigEntry_source) FUNCTION(ConfigEntry_value) FUNCTION(ConfigResource_configs) \
   FUNCTION(ConfigResource_destroy) FUNCTION(ConfigResource_error) FUNCTION(ConfigResource_new) \
   FUNCTION(ConsumerGroupListing_group_id) FUNCTION(DescribeConfigs) \

@@ -1,9 +1,10 @@
 #include "cli/mirror/record_copier.h"
 
-#include <future>
 #include <queue>
+#include <thread>
 
 #include "cli/mirror/batch_packer.h"
+#include "cli/mirror/removal_settings.h"
 
 namespace vrlog::cli {
 namespace {
@@ -38,9 +39,8 @@ Result<> RecordCopier::start_reading() {
   reader_ = TRY(SourceReader::create_reader(options_.source_properties, options_.timeout));
   for (const auto& [id, position] : positions_) {
     if (position.anchor) anchors_.set_anchor(id, *position.anchor);
-    if (position.is_compacted) verifier_.allow_gaps(id.topic);
+    completion_.add_partition(id, position.initial_source_end, position.can_compact);
     TRY(reader_->start_partition(id, position.source_offset, position.initial_source_end));
-    status_.record_copy(id, position.source_offset, 0);
     status_.record_source_end(id, position.initial_source_end);
   }
   return {};
@@ -49,10 +49,10 @@ Result<> RecordCopier::start_reading() {
 MirrorResult<> RecordCopier::copy_records(const std::stop_token& stop) {
   verifier_.set_stop_token(stop);
   const auto read_chunks = [this] { return reader_->read_chunks(100ms); };
-  std::future<MirrorResult<SourceChunks>> next_chunks;
   MonotonicTime progress_time = std::chrono::steady_clock::now();
-  while (!stop.stop_requested() && !is_complete()) {
-    SourceChunks chunks = TRY(next_chunks.valid() ? next_chunks.get() : read_chunks());
+  while (!stop.stop_requested() && !TRY(is_complete())) {
+    TRY(refresh_histories());
+    SourceChunks chunks = TRY(next_chunks_.valid() ? next_chunks_.get() : read_chunks());
     if (chunks.empty()) {
       if (options_.should_follow ||
           std::chrono::steady_clock::now() - progress_time < options_.timeout)
@@ -61,12 +61,15 @@ MirrorResult<> RecordCopier::copy_records(const std::stop_token& stop) {
                         "source: the remaining records did not arrive within --timeout; the source "
                         "is unavailable, or has an open transaction");
     }
-    if (reader_->has_backlog()) next_chunks = std::async(std::launch::async, read_chunks);
+    if (reader_->has_backlog()) next_chunks_ = std::async(std::launch::async, read_chunks);
     for (const auto& [id, chunk] : chunks) {
       status_.record_source_end(id, chunk.high_watermark);
       if (!options_.should_renumber) TRY(attach_topic(id.topic, check_gaps(id, chunk)));
     }
     TRY(verify_chunks(chunks));
+    TRY(check_settings(chunks));
+    for (const auto& [id, chunk] : chunks)
+      status_.record_gap(id, chunk.find_last_gap_end(positions_.at(id).source_offset));
     if (chunks.size() == 1 && !options_.should_renumber)
       pipeline_records(chunks.begin()->first, chunks.begin()->second);
     while (!chunks.empty() && !stop.stop_requested()) TRY(append_next_records(chunks));
@@ -75,10 +78,12 @@ MirrorResult<> RecordCopier::copy_records(const std::stop_token& stop) {
   return {};
 }
 
-bool RecordCopier::is_complete() const {
-  return !options_.should_follow && std::ranges::all_of(positions_, [](const auto& entry) {
-    return entry.second.source_offset >= entry.second.initial_source_end;
-  });
+MirrorResult<bool> RecordCopier::is_complete() {
+  if (options_.should_follow) return false;
+  bool result = true;
+  for (const auto& [id, position] : positions_)
+    result &= TRY(completion_.is_finished(id, position.source_offset, status_.get_gap_end(id)));
+  return result;
 }
 
 Result<> RecordCopier::check_gaps(const PartitionId& id, const SourceChunk& chunk) const {
@@ -104,7 +109,104 @@ Result<> RecordCopier::check_gaps(const PartitionId& id, const SourceChunk& chun
                     id.describe_partition(), expected, kRenumberAdvice);
 }
 
-MirrorResult<> RecordCopier::verify_chunks(const SourceChunks& chunks) {
+MirrorResult<> RecordCopier::verify_chunks(SourceChunks& chunks) {
+  const std::vector<PartitionId> outdated_ids = TRY(find_outdated_epochs(chunks));
+  // A truncation after the following checks then ends the new epoch too.
+  const EpochMap epochs = TRY(verifier_.get_log().fetch_current_epochs(outdated_ids));
+  const std::set<PartitionId> absent_ids = TRY(verify_anchors(chunks));
+  std::map<PartitionId, CopyTail> tails;
+  for (const auto& [id, chunk] : chunks) {
+    const CopyPosition& position = positions_.at(id);
+    if (position.history.leader_epoch ? std::ranges::binary_search(outdated_ids, id)
+                                      : chunk.end_offset > position.source_offset)
+      tails[id] = {{position.gap_start, position.source_offset}, position.history.leader_epoch};
+  }
+  if (const auto doubts = TRY(verifier_.find_doubts(tails, absent_ids)); !doubts.empty()) {
+    const std::string& topic = doubts.begin()->first.topic;
+    return attach_topic(topic, make_identification_error(topic));
+  }
+  TRY(adopt_epochs(outdated_ids, epochs));
+  for (const PartitionId& id : outdated_ids) chunks.erase(id);
+  // The source is still the log that was copied, so what was read before this check continues it.
+  for (const auto& [id, chunk] : chunks) {
+    if (!chunk.records.empty()) anchors_.set_anchor(id, identify_record(chunk.records.back()));
+  }
+  return {};
+}
+
+Result<std::vector<PartitionId>> RecordCopier::find_outdated_epochs(const SourceChunks& chunks) {
+  EpochMap epochs;
+  for (const auto& [id, chunk] : chunks) {
+    const CopyPosition& position = positions_.at(id);
+    if (position.history.leader_epoch && chunk.end_offset > position.source_offset)
+      epochs[id] = *position.history.leader_epoch;
+  }
+  const SourceLog::EpochEnds ends = TRY(verifier_.get_log().fetch_epoch_ends(epochs));
+  std::vector<PartitionId> ids;
+  for (const auto& [id, epoch] : epochs) {
+    if (!ends.contains(id) || ends.at(id).leader_epoch != epoch ||
+        ends.at(id).end_offset < chunks.at(id).end_offset)
+      ids.push_back(id);
+  }
+  return ids;
+}
+
+MirrorResult<> RecordCopier::adopt_epochs(const std::vector<PartitionId>& ids,
+                                          const EpochMap& epochs) {
+  if (ids.empty()) return {};
+  // What was read before the epochs can be of a log that has been truncated since.
+  SourceChunks next_chunks = next_chunks_.valid() ? TRY(next_chunks_.get()) : SourceChunks();
+  SourceHistories histories;
+  for (const PartitionId& id : ids) {
+    CopyPosition& position = positions_.at(id);
+    position.history.leader_epoch =
+        epochs.contains(id) ? std::optional(epochs.at(id)) : std::nullopt;
+    histories[id] = position.history;
+    next_chunks.erase(id);
+    reader_->stop_partition(id);
+    TRY(reader_->start_partition(id, position.source_offset, position.source_offset));
+  }
+  if (!next_chunks.empty()) {
+    std::promise<MirrorResult<SourceChunks>> promise;
+    next_chunks_ = promise.get_future();
+    promise.set_value(std::move(next_chunks));
+  }
+  TRY(store_histories(target_, histories));
+  return {};
+}
+
+Result<> RecordCopier::refresh_histories() {
+  constexpr Duration kRefreshInterval = 24h;
+  const MonotonicTime now = std::chrono::steady_clock::now();
+  if (now - history_time_ < kRefreshInterval) return {};
+  history_time_ = now;
+  SourceHistories histories;
+  for (const auto& [id, position] : positions_) histories[id] = position.history;
+  return store_histories(target_, histories);
+}
+
+MirrorResult<> RecordCopier::check_settings(const SourceChunks& chunks) {
+  // A vrlog source asks its control group for each request.
+  constexpr Duration kMinRequestInterval = 20ms;
+  std::map<std::string, Properties> expected;
+  std::set<std::string> topics;
+  for (const auto& [id, chunk] : chunks) {
+    const std::optional<Properties>& settings = positions_.at(id).guarded_settings;
+    if (settings && !chunk.records.empty() && topics.insert(id.topic).second)
+      expected[id.topic] = *settings;
+  }
+  if (topics.empty()) return {};
+  if (!next_chunks_.valid()) std::this_thread::sleep_until(settings_time_ + kMinRequestInterval);
+  settings_time_ = std::chrono::steady_clock::now();
+  auto current = TRY(verifier_.get_client().fetch_topic_settings(topics));
+  for (const auto& [topic, settings] : expected) {
+    if (select_removal_settings(current[topic], /*is_explicit_only=*/true) == settings) continue;
+    return request_restart(topic);
+  }
+  return {};
+}
+
+MirrorResult<std::set<PartitionId>> RecordCopier::verify_anchors(const SourceChunks& chunks) {
   const std::map<PartitionId, RecordIdentity> anchors = anchors_.select_anchors(chunks);
   std::map<PartitionId, RecordIdentity> expected = anchors;
   std::map<std::string, std::optional<std::string>> topic_ids;
@@ -112,9 +214,10 @@ MirrorResult<> RecordCopier::verify_chunks(const SourceChunks& chunks) {
     if (chunk.records.empty()) continue;
     // The first chunk of a partition can itself span two logs.
     if (!expected.contains(id)) expected[id] = identify_record(chunk.records.front());
-    topic_ids[id.topic] = positions_.at(id).source_topic_id;
+    topic_ids[id.topic] = positions_.at(id).history.topic_id;
   }
-  for (const PartitionId& id : TRY(verifier_.verify_records(std::move(expected)))) {
+  VerifiedAnchors verified = TRY(verifier_.verify_records(std::move(expected)));
+  for (const auto& [id, record] : verified.compared) {
     if (anchors.contains(id)) topic_ids.erase(id.topic);
   }
   for (const auto& [topic, topic_id] : topic_ids) {
@@ -123,11 +226,8 @@ MirrorResult<> RecordCopier::verify_chunks(const SourceChunks& chunks) {
     if (topic_id ? TRY(verifier_.fetch_topic_id(topic)) == *topic_id : !has_anchor) continue;
     return make_identification_error(topic);
   }
-  // The source is still the log that was copied, so what was read before this check continues it.
-  for (const auto& [id, chunk] : chunks) {
-    if (!chunk.records.empty()) anchors_.set_anchor(id, identify_record(chunk.records.back()));
-  }
-  return {};
+  std::erase_if(verified.absent_ids, [&](const PartitionId& id) { return !anchors.contains(id); });
+  return std::move(verified.absent_ids);
 }
 
 void RecordCopier::advance_position(const PartitionId& id, std::size_t record_count,
@@ -135,6 +235,7 @@ void RecordCopier::advance_position(const PartitionId& id, std::size_t record_co
   CopyPosition& position = positions_.at(id);
   position.target_end = target_end.value;
   position.source_offset = source_end;
+  if (record_count > 0) position.gap_start = source_end;
   status_.record_target_end(id, position.target_end);
   status_.record_copy(id, source_end, record_count);
 }
@@ -251,10 +352,12 @@ MirrorResult<> RecordCopier::adopt_target_ends(const std::vector<PartitionId>& i
     if (copy_end.last_record) last_records[id] = *copy_end.last_record;
     position.target_end = end;
     position.source_offset = std::max(position.source_offset, copy_end.source_end);
+    position.gap_start = position.source_offset;
+    status_.record_gap(id, position.source_offset);
   }
-  const std::set<PartitionId> compared_ids = TRY(verifier_.verify_records(last_records));
+  const Anchors compared = TRY(verifier_.verify_records(last_records)).compared;
   for (const auto& [id, record] : last_records) {
-    if (!compared_ids.contains(id)) {
+    if (!compared.contains(id)) {
       return make_error(ErrorCode::kUnavailable, "source: {} has no record at offset={} to compare",
                         id.describe_partition(), record.source_offset);
     }

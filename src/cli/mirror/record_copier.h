@@ -1,5 +1,8 @@
 #pragma once
 
+#include <future>
+
+#include "cli/mirror/copy_completion.h"
 #include "cli/mirror/resumption.h"
 #include "cli/mirror/source_verifier.h"
 
@@ -33,14 +36,26 @@ class RecordCopier {
         max_request_size_(max_request_size) {}
 
   Result<> start_reading();
-  // Returns when stop is requested or, unless the mirror follows, at the source's initial ends.
+  // Returns when stop is requested or, unless the mirror follows, once each partition is finished.
   MirrorResult<> copy_records(const std::stop_token& stop);
 
  private:
-  bool is_complete() const;
+  MirrorResult<bool> is_complete();
   Result<> check_gaps(const PartitionId& id, const SourceChunk& chunk) const;
-  // Verifies that chunks were read from the log that was copied so far.
-  MirrorResult<> verify_chunks(const SourceChunks& chunks);
+  // Verifies that chunks were read from the log that was copied so far. It removes those beyond the
+  // stored leader epoch, stores the current one, and has them read again.
+  MirrorResult<> verify_chunks(SourceChunks& chunks);
+  // Returns the partitions whose chunk the log of their stored leader epoch may lack.
+  Result<std::vector<PartitionId>> find_outdated_epochs(const SourceChunks& chunks);
+  // Returns the partitions whose own anchor is absent.
+  MirrorResult<std::set<PartitionId>> verify_anchors(const SourceChunks& chunks);
+  // The partitions of ids that epochs lacks no longer have one.
+  MirrorResult<> adopt_epochs(const std::vector<PartitionId>& ids, const EpochMap& epochs);
+  // Repeats the stored histories, which would otherwise expire.
+  Result<> refresh_histories();
+  // Ends the session if the source has changed a setting by which the target could remove records
+  // of chunks. The next one applies it before it appends.
+  MirrorResult<> check_settings(const SourceChunks& chunks);
   // Sends the records of chunk in overlapping requests, up to the first error. A request can then
   // succeed after its predecessor was refused, which is safe only if offsets are kept.
   void pipeline_records(const PartitionId& id, const SourceChunk& chunk);
@@ -58,7 +73,12 @@ class RecordCopier {
   TargetCluster target_;
   CopyPositions positions_;
   std::unique_ptr<SourceReader> reader_;
+  // The result of the read that overlaps an append, if there is one.
+  std::future<MirrorResult<SourceChunks>> next_chunks_;
   SourceVerifier verifier_;
+  CompletionCheck completion_{options_};
+  MonotonicTime settings_time_;
+  MonotonicTime history_time_ = std::chrono::steady_clock::now();
   // The target closes the connection of a larger request.
   std::size_t max_request_size_;
   // For one partition. It shrinks if the target's WAL is too small for it.

@@ -1,6 +1,6 @@
 #include "cli/mirror/resumption.h"
 
-#include "control/topic_state.h"
+#include "cli/mirror/removal_settings.h"
 #include "partition/mirrored_batches.h"
 
 namespace vrlog::cli {
@@ -20,6 +20,11 @@ tl::unexpected<Error> make_missing_proof_error(const PartitionId& id, PartitionR
                       "does not show that it was copied",
                       target_range.start < target_range.end ? "source" : "target", target_range.end,
                       kPositionGroup));
+}
+
+bool has_anchor(const Anchors& anchors, const std::string& topic) {
+  const auto first = anchors.lower_bound({topic, 0});
+  return first != anchors.end() && first->first.topic == topic;
 }
 
 MirrorResult<> skip_to_source_starts(TargetCluster& target, const TopicSizes& topics,
@@ -48,6 +53,7 @@ MirrorResult<> skip_to_source_starts(TargetCluster& target, const TopicSizes& to
 }  // namespace
 
 MirrorResult<CopyPositions> ProgressTracker::find_copy_positions(const TopicSizes& topics) {
+  TRY(history_.fetch_current_epochs(topics));
   MirrorResult<ProgressMap> resumed = resume_partitions(topics, /*uses_source_progress=*/false);
   // The source's coordinators are needed only if the target has no proof of its own.
   if (!resumed && resumed.error().reason.code == ErrorCode::kFailedPrecondition)
@@ -56,6 +62,8 @@ MirrorResult<CopyPositions> ProgressTracker::find_copy_positions(const TopicSize
   first_interval_end_time_ = std::chrono::steady_clock::now() + context_.options.sync_interval;
   CopyPositions positions;
   OffsetMap target_ends;
+  SourceHistories histories;
+  const auto start_time = get_system_time().time_since_epoch();
   for (auto& [id, progress] : progress_) {
     if (const std::int64_t start = source_starts_.at(id); progress.source_offset < start) {
       context_.status.print_notice(
@@ -75,16 +83,40 @@ MirrorResult<CopyPositions> ProgressTracker::find_copy_positions(const TopicSize
       progress.first_renumbered_offset = progress.target_end;
     progress.lag = measure_lag(id, progress.source_offset, source_ends_.at(id));
     target_ends[id] = progress.target_end;
-    positions[id] = {progress.target_end, progress.source_offset, source_ends_.at(id),
-                     identified_ids_.contains(id) ? progress.anchor : std::nullopt,
-                     progress.source_topic_id};
-    positions[id].keeps_gaps = context_.sparse_topics.contains(id.topic);
-    positions[id].is_compacted = context_.compacted_topics.contains(id.topic);
+    progress.has_history = true;
+    if (progress.source_offset == progress.first_source_offset && !progress.anchor)
+      progress.tombstone_check = {start_time / 1ms, progress.source_offset};
+    if (const auto retention = context_.tombstone_retentions_ms.find(id.topic);
+        retention != context_.tombstone_retentions_ms.end()) {
+      progress.tombstone_check.retention_ms =
+          std::min(progress.tombstone_check.retention_ms, retention->second);
+    }
+    // An earlier process can have passed a gap.
+    context_.status.record_gap(id, progress.source_offset);
+    context_.status.record_copy(id, progress.source_offset, 0);
+    positions[id] = make_position(id, progress);
+    histories[id] = positions.at(id).history;
   }
+  TRY(store_histories(context_.target, histories));
   // A skip can take several batches, so its destination is stored first.
   TRY(store_progress());
   TRY(skip_to_source_starts(context_.target, topics, target_ends));
   return positions;
+}
+
+CopyPosition ProgressTracker::make_position(const PartitionId& id,
+                                            const CopyProgress& progress) const {
+  CopyPosition position{.target_end = progress.target_end,
+                        .source_offset = progress.source_offset,
+                        .initial_source_end = source_ends_.at(id),
+                        .gap_start = history_.find_gap(id, progress, target_ranges_.at(id)).start,
+                        .history = history_.make_history(id, progress),
+                        .can_compact = context_.tombstone_retentions_ms.contains(id.topic),
+                        .keeps_gaps = context_.sparse_topics.contains(id.topic)};
+  if (anchors_.compared.contains(id)) position.anchor = anchors_.compared.at(id);
+  if (context_.guarded_settings.contains(id.topic))
+    position.guarded_settings = context_.guarded_settings.at(id.topic);
+  return position;
 }
 
 MirrorResult<> ProgressTracker::update_progress(const TopicSizes& topics) {
@@ -102,12 +134,14 @@ MirrorResult<> ProgressTracker::update_progress(const TopicSizes& topics) {
     }
     TRY(attach_topic(id.topic, check_source_start(id, progress)));
   }
+  TRY(history_.check_histories(advanced, target_ranges_, anchors_));
   TRY(identify_topics(topics, advanced));
   progress_ = std::move(advanced);
   for (auto& [id, progress] : progress_) {
     const std::int64_t position =
         std::max(progress.source_offset, context_.status.get_position(id));
     progress.lag = measure_lag(id, position, previous_ends.at(id));
+    if (!TRY(tombstones_.check_partition(id, progress))) progress.lag.is_source_growing = true;
   }
   TRY(store_progress());
   return {};
@@ -117,11 +151,12 @@ ProtectedLimits ProgressTracker::list_protected_limits() const {
   ProtectedLimits limits;
   for (const auto& [id, progress] : progress_) {
     Properties& reasons = limits[id.topic];
-    for (const char* key : control::kRetentionKeys) {
+    for (const char* key : kRemovalKeys) {
       if (target_ranges_.at(id).start < progress.last_gap_offset) {
         reasons[key] = "while the target has records from before the source's deletion";
       } else if (!followed_retention_keys_.at(id.topic).contains(key)) {
-        reasons.emplace(key, "to a topic that had a higher one before this copy, as in a failback");
+        reasons.emplace(key,
+                        "to a topic that kept more records before this copy, as in a failback");
       }
     }
   }
@@ -133,7 +168,9 @@ MirrorResult<> ProgressTracker::fetch_ranges(const TopicSizes& topics) {
   source_starts_ = TRY(context_.source->list_offsets(ids, RD_KAFKA_OFFSET_BEGINNING));
   target_ranges_ = TRY(context_.target.list_ranges(topics));
   // A mirror may be appending, so the source's ends are read after the target's.
+  const WallTime time = get_system_time();
   source_ends_ = TRY(context_.source->list_offsets(ids, RD_KAFKA_OFFSET_END));
+  tombstones_.record_source_ends(source_ends_, time);
   context_.status.record_source_ends(source_ends_);
   return {};
 }
@@ -147,17 +184,17 @@ MirrorResult<ProgressMap> ProgressTracker::resume_partitions(const TopicSizes& t
   if (uses_source_progress) resumed = TRY(fetch_source_progress());
   const std::string cluster_id = context_.source->get_cluster_id();
   for (const auto& [topic, partition_count] : topics)
-    followed_retention_keys_[topic] = {control::kRetentionKeys.begin(),
-                                       control::kRetentionKeys.end()};
+    followed_retention_keys_[topic] = {kRemovalKeys.begin(), kRemovalKeys.end()};
   for (const auto& [id, range] : target_ranges_) {
     if (range.end > 0) followed_retention_keys_.at(id.topic).clear();
   }
+  std::set<PartitionId> stored_ids;
   for (const auto& [id, progress] : stored) {
     if (!target_ranges_.contains(id) ||
         progress.source_cluster_id.value_or(cluster_id) != cluster_id ||
         !TRY(attach_topic(id.topic, is_current(id, progress))))
       continue;
-    resumed.emplace(id, progress);
+    if (resumed.emplace(id, progress).second) stored_ids.insert(id);
     // Without a promotion_count, the keys may precede a promotion.
     if (progress.followed_retention_keys && progress.promotion_count &&
         progress.promotion_count == context_.promotion_counts.at(id.topic))
@@ -165,15 +202,14 @@ MirrorResult<ProgressMap> ProgressTracker::resume_partitions(const TopicSizes& t
   }
   // Only the comparison of its last record shows that such a partition is a copy of the source.
   std::set<PartitionId> unproven_ids;
-  ProgressMap created;
   for (const auto& [id, range] : target_ranges_) {
     if (!resumed.contains(id)) {
-      resumed[id] = created[id] = TRY(attach_topic(id.topic, create_progress(id)));
-      if (resumed.at(id).anchor && context_.compacted_topics.contains(id.topic))
-        unproven_ids.insert(id);
+      resumed[id] = TRY(attach_topic(id.topic, create_progress(id)));
+      if (resumed.at(id).anchor) unproven_ids.insert(id);
     }
-    if (context_.options.should_renumber) continue;
     CopyProgress& progress = resumed.at(id);
+    progress.was_compacted |= context_.compacted_topics.contains(id.topic);
+    if (context_.options.should_renumber) continue;
     if (progress.is_renumbered(range.end - 1) || progress.source_offset != progress.target_end) {
       return attach_topic(
           id.topic, make_error(ErrorCode::kFailedPrecondition,
@@ -183,10 +219,9 @@ MirrorResult<ProgressMap> ProgressTracker::resume_partitions(const TopicSizes& t
     progress.first_renumbered_offset.reset();
   }
   resumed = TRY(advance_progress(std::move(resumed)));
-  TRY(verify_last_gaps(created));
   for (const auto& [id, progress] : resumed) {
     if (progress.target_end < target_ranges_.at(id).end ||
-        (unproven_ids.contains(id) && !identified_ids_.contains(id))) {
+        (unproven_ids.contains(id) && !anchors_.compared.contains(id))) {
       return attach_topic(id.topic, make_missing_proof_error(id, target_ranges_.at(id)));
     }
     if (!context_.options.should_renumber && progress.source_offset < source_starts_.at(id))
@@ -194,6 +229,7 @@ MirrorResult<ProgressMap> ProgressTracker::resume_partitions(const TopicSizes& t
                           make_expiry_error(id, progress.source_offset, source_starts_.at(id)));
     TRY(attach_topic(id.topic, check_source_start(id, progress)));
   }
+  TRY(history_.prove_histories(resumed, stored_ids, target_ranges_, anchors_));
   TRY(identify_topics(topics, resumed));
   return resumed;
 }
@@ -218,6 +254,7 @@ MirrorResult<ProgressMap> ProgressTracker::fetch_source_progress() {
       continue;
     }
     reversed[id] = progress;
+    reversed[id].tombstone_check = {};
     reversed[id].first_source_offset = std::min(range.start, source_starts_.at(id));
     // Commits end with their topic, so the source's current topic is the one that was the copy.
     if (!topic_ids.contains(id.topic))
@@ -283,28 +320,34 @@ MirrorResult<ProgressMap> ProgressTracker::advance_progress(ProgressMap progress
       entry.source_offset = copy_end.source_end;
       candidates[id] = entry;
     }
-    TRY(attach_topic(id.topic, check_source_end(id, entry.source_offset, source_ends_.at(id))));
+    TRY(check_source_end(id, entry.source_offset, source_ends_.at(id)));
   }
-  const std::set<PartitionId> compared_ids = TRY(verify_anchors(candidates));
-  identified_ids_ = TRY(verify_anchors(progress));
-  identified_ids_.insert(compared_ids.begin(), compared_ids.end());
+  const VerifiedAnchors new_anchors = TRY(history_.verify_anchors(candidates));
+  anchors_ = TRY(history_.verify_anchors(progress));
   for (const auto& [id, candidate] : candidates) {
-    if (compared_ids.contains(id) || TRY(attach_topic(id.topic, is_copied_end(id, candidate))))
-      progress[id] = candidate;
+    const bool is_absent = new_anchors.absent_ids.contains(id);
+    if (new_anchors.compared.contains(id)) {
+      anchors_.compared[id] = new_anchors.compared.at(id);
+    } else if (!TRY(attach_topic(id.topic, is_copied_end(id, candidate, is_absent)))) {
+      continue;
+    }
+    progress[id] = candidate;
+    anchors_.absent_ids.erase(id);
+    if (is_absent) anchors_.absent_ids.insert(id);
   }
   return progress;
 }
 
 // An unchanged promotion_count is no proof, because release 1.4.0 does not raise it. That release
 // cannot run beside a compacted topic or a mirrored gap.
-Result<bool> ProgressTracker::is_copied_end(const PartitionId& id, const CopyProgress& progress) {
+Result<bool> ProgressTracker::is_copied_end(const PartitionId& id, const CopyProgress& progress,
+                                            bool is_absent) {
   if (context_.status.get_target_end(id) == progress.target_end) return true;
   const auto [start, end] = target_ranges_.at(id);
   const bool ends_with_gap =
       start < end && (!progress.anchor || progress.anchor->source_offset + 1 < end);
-  if ((context_.compacted_topics.contains(id.topic) ||
-       (ends_with_gap && !context_.options.should_renumber)) &&
-      progress.promotion_count &&
+  if ((context_.compacted_topics.contains(id.topic) || is_absent || ends_with_gap) &&
+      !context_.options.should_renumber && progress.promotion_count &&
       progress.promotion_count == context_.promotion_counts.at(id.topic))
     return true;
   const std::int64_t offset = progress.target_end - 1;
@@ -314,50 +357,35 @@ Result<bool> ProgressTracker::is_copied_end(const PartitionId& id, const CopyPro
          TRY(context_.target.fetch_identity(id, offset, /*is_renumbered=*/false));
 }
 
-MirrorResult<std::set<PartitionId>> ProgressTracker::verify_anchors(const ProgressMap& progress) {
-  std::map<PartitionId, RecordIdentity> anchors;
-  for (const auto& [id, entry] : progress) {
-    if (entry.anchor) anchors[id] = *entry.anchor;
-  }
-  if (!verifier_) verifier_ = TRY(SourceVerifier::create_verifier(context_.options));
-  for (const std::string& topic : context_.compacted_topics) verifier_->allow_gaps(topic);
-  auto compared_ids = verifier_->verify_records(std::move(anchors));
-  if (!compared_ids) verifier_.reset();
-  return compared_ids;
-}
-
-MirrorResult<> ProgressTracker::verify_last_gaps(const ProgressMap& progress) {
-  std::map<PartitionId, PartitionRange> gaps;
-  for (const auto& [id, entry] : progress) {
-    if (entry.anchor && entry.anchor->source_offset + 1 < entry.source_offset)
-      gaps[id] = {entry.anchor->source_offset + 1, entry.source_offset};
-  }
-  MirrorResult<> verified = verifier_.value().verify_gaps(gaps);
-  if (!verified) verifier_.reset();
-  return verified;
-}
-
 MirrorResult<> ProgressTracker::identify_topics(const TopicSizes& topics, ProgressMap& progress) {
   const MonotonicTime now = std::chrono::steady_clock::now();
   const bool is_refresh_due = now >= topic_id_refresh_time_;
+  // The records that have identified the topics whose stored ID changes.
+  Anchors identifying_anchors;
   for (const auto& [topic, partition_count] : topics) {
     // A topic that was restored from its copy has the same records and another ID.
-    const bool is_identified = contains_topic(identified_ids_, topic);
+    const bool is_identified = has_anchor(anchors_.compared, topic);
     if (is_identified && !is_refresh_due) continue;
     const Result<std::string> topic_id = context_.source->fetch_topic_id(topic);
+    bool is_new_id = false;
     for (const PartitionId& id : list_partitions({{topic, partition_count}})) {
       if (!is_identified)
         TRY(attach_topic(id.topic, check_topic_id(id, topic_id, progress.at(id))));
-      if (topic_id) progress.at(id).source_topic_id = *topic_id;
+      if (topic_id)
+        is_new_id |= std::exchange(progress.at(id).source_topic_id, *topic_id) != *topic_id;
+    }
+    if (is_new_id) {
+      identifying_anchors.insert(anchors_.compared.lower_bound({topic, 0}),
+                                 anchors_.compared.upper_bound({topic, INT32_MAX}));
     }
   }
-  if (!is_refresh_due) return {};
   // A source that was recreated just before the refresh must not have its ID stored.
-  for (const std::set<PartitionId> compared_ids = TRY(verify_anchors(progress));
-       const PartitionId& id : identified_ids_) {
-    if (!contains_topic(compared_ids, id.topic)) return make_identification_error(id.topic);
+  const Anchors compared = TRY(history_.verify_records(identifying_anchors)).compared;
+  for (const auto& [id, anchor] : identifying_anchors) {
+    if (!has_anchor(compared, id.topic))
+      return attach_topic(id.topic, make_identification_error(id.topic));
   }
-  topic_id_refresh_time_ = now + 1min;
+  if (is_refresh_due) topic_id_refresh_time_ = now + 1min;
   return {};
 }
 
@@ -413,8 +441,10 @@ node::MirrorLag ProgressTracker::measure_lag(const PartitionId& id, std::int64_t
 Result<> ProgressTracker::store_progress() {
   for (const auto& [topic, keys] : context_.keys_within_source_retention)
     followed_retention_keys_[topic].insert(keys.begin(), keys.end());
-  for (auto& [id, progress] : progress_)
+  for (auto& [id, progress] : progress_) {
     progress.followed_retention_keys = followed_retention_keys_.at(id.topic);
+    progress.was_compacted |= context_.compacted_topics.contains(id.topic);
+  }
   // Repeating the unchanged commits keeps the group from expiring.
   TRY(context_.target.store_mirror_commits(kPositionGroup, encode_progress(progress_)));
   ++comparison_count_;

@@ -4,7 +4,8 @@
 
 #include "cli/mirror/context.h"
 #include "cli/mirror/copy_progress.h"
-#include "cli/mirror/source_verifier.h"
+#include "cli/mirror/history_check.h"
+#include "cli/mirror/tombstone_guard.h"
 
 namespace vrlog::cli {
 
@@ -15,13 +16,17 @@ struct CopyPosition {
   std::int64_t source_offset = 0;
   // The source's end when the position was found.
   std::int64_t initial_source_end = 0;
+  // The offsets from here to source_offset held no record.
+  std::int64_t gap_start = 0;
   // A copied record, which the source must still have.
   std::optional<RecordIdentity> anchor;
-  // Identifies the source once it has deleted the anchors.
-  std::optional<std::string> source_topic_id;
+  // As stored. Its topic_id identifies the source once that has deleted the anchors.
+  SourceHistory history;
+  // The source's explicit removal settings, if an append must not precede a change of them.
+  std::optional<Properties> guarded_settings;
   partition::Compression compression{};
-  // Compaction can have removed a copied record from the source.
-  bool is_compacted = false;
+  // The source can remove records by compaction.
+  bool can_compact = false;
   // The source may have offsets without records, and the target keeps them.
   bool keeps_gaps = false;
 };
@@ -43,6 +48,7 @@ class ProgressTracker {
   ProtectedLimits list_protected_limits() const;
 
  private:
+  CopyPosition make_position(const PartitionId& id, const CopyProgress& progress) const;
   MirrorResult<> fetch_ranges(const TopicSizes& topics);
   // With uses_source_progress, a source that was itself copied from the target can be the proof.
   MirrorResult<ProgressMap> resume_partitions(const TopicSizes& topics, bool uses_source_progress);
@@ -57,11 +63,7 @@ class ProgressTracker {
   // its old and new anchors with the source.
   MirrorResult<ProgressMap> advance_progress(ProgressMap progress);
   // For a progress whose last record cannot be compared. Returns whether a mirror appended it.
-  Result<bool> is_copied_end(const PartitionId& id, const CopyProgress& progress);
-  MirrorResult<std::set<PartitionId>> verify_anchors(const ProgressMap& progress);
-  // The target may end with a marker or an aborted record of its own, where the source has a
-  // record.
-  MirrorResult<> verify_last_gaps(const ProgressMap& progress);
+  Result<bool> is_copied_end(const PartitionId& id, const CopyProgress& progress, bool is_absent);
   // Follows advance_progress. Requires a compared record or the stored ID of each topic, and
   // updates that ID.
   MirrorResult<> identify_topics(const TopicSizes& topics, ProgressMap& progress);
@@ -75,7 +77,8 @@ class ProgressTracker {
   Result<> store_progress();
 
   MirrorContext& context_;
-  std::optional<SourceVerifier> verifier_;
+  HistoryCheck history_{context_};
+  TombstoneGuard tombstones_{context_};
   ProgressMap progress_;
   const std::uint32_t session_id_ = std::random_device()();
   // The number of stored comparisons.
@@ -83,8 +86,8 @@ class ProgressTracker {
   std::map<PartitionId, PartitionRange> target_ranges_;
   OffsetMap source_starts_;
   OffsetMap source_ends_;
-  // The partitions whose source the last advance_progress has identified by a record.
-  std::set<PartitionId> identified_ids_;
+  // Those of the last advance_progress. A compared one identifies the source of its partition.
+  VerifiedAnchors anchors_;
   // What store_progress writes to the CopyProgress of each partition.
   RetentionKeysByTopic followed_retention_keys_;
   // Until then, a topic ID is fetched only if it is needed.

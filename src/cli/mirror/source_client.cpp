@@ -58,6 +58,26 @@ const char* find_enforced_value(const rd_kafka_ConfigEntry_t* entry) {
   return nullptr;
 }
 
+SourceSettings parse_settings(const rd_kafka_ConfigResource_t* resource) {
+  SourceSettings settings;
+  for (const auto* entry : get_elements(rdkafka::rd_kafka_ConfigResource_configs, resource)) {
+    const char* const value = rdkafka::rd_kafka_ConfigEntry_value(entry);
+    const std::string name = rdkafka::rd_kafka_ConfigEntry_name(entry);
+    // An empty list can arrive as null.
+    if (value == nullptr && name == "cleanup.policy") settings[name] = {};
+    if (value == nullptr) continue;
+    // DescribeConfigs version 0 names an origin only for defaults.
+    const auto origin = rdkafka::rd_kafka_ConfigEntry_source(entry);
+    const char* const enforced_value = find_enforced_value(entry);
+    settings[name] = {.value = enforced_value != nullptr ? enforced_value : value,
+                      .is_explicit = origin == RD_KAFKA_CONFIG_SOURCE_DYNAMIC_TOPIC_CONFIG ||
+                                     origin == RD_KAFKA_CONFIG_SOURCE_UNKNOWN_CONFIG,
+                      .delayed_value = enforced_value != nullptr ? std::optional<std::string>(value)
+                                                                 : std::nullopt};
+  }
+  return settings;
+}
+
 }  // namespace
 
 RdkafkaPointer<rd_kafka_topic_partition_list_t> create_partition_list(
@@ -186,6 +206,7 @@ Result<std::int32_t> SourceClient::fetch_partition_count(const std::string& topi
       leader_id_ = std::max(leader_id_, partition.leader);
       partition_leader_ids_[partition.id] = partition.leader;
     }
+    responder_id_ = metadata->orig_broker_id >= 0 ? metadata->orig_broker_id : leader_id_;
     return metadata->topics->partition_cnt;
   }
   return make_error(ErrorCode::kNotFound, "topic {:?} does not exist in the source", topic);
@@ -235,38 +256,47 @@ Result<OffsetMap> SourceClient::list_offsets(const std::vector<PartitionId>& ids
   return offsets;
 }
 
-Result<std::map<std::string, SourceSetting>> SourceClient::fetch_settings(
-    const std::string& topic) {
+Result<SourceSettings> SourceClient::fetch_settings(const std::string& topic) {
+  return TRY(describe_topics({topic}, leader_id_, kSourceTimeoutMs))[topic];
+}
+
+Result<std::map<std::string, SourceSettings>> SourceClient::fetch_topic_settings(
+    const std::set<std::string>& topics) {
+  // librdkafka waits for a broker that is down until the request's timeout.
+  constexpr int kKnownBrokerTimeoutMs = 500;
+  if (responder_id_ >= 0) {
+    auto settings = describe_topics(topics, responder_id_, kKnownBrokerTimeoutMs);
+    if (settings) return settings;
+  }
+  TRY(fetch_partition_count(*topics.begin()));
+  return describe_topics(topics, responder_id_, kSourceTimeoutMs);
+}
+
+Result<std::map<std::string, SourceSettings>> SourceClient::describe_topics(
+    const std::set<std::string>& topics, std::int32_t broker_id, int timeout_ms) {
   const auto queue = create_queue();
-  auto* request = rdkafka::rd_kafka_ConfigResource_new(RD_KAFKA_RESOURCE_TOPIC, topic.c_str());
-  const auto options = create_admin_options();
+  std::vector<rd_kafka_ConfigResource_t*> requests;
+  requests.reserve(topics.size());
+  for (const std::string& topic : topics)
+    requests.push_back(
+        rdkafka::rd_kafka_ConfigResource_new(RD_KAFKA_RESOURCE_TOPIC, topic.c_str()));
+  const auto options = create_admin_options(timeout_ms);
   // By default librdkafka waits for the controller, which not every source names.
-  if (leader_id_ >= 0)
-    rdkafka::rd_kafka_AdminOptions_set_broker(options.get(), leader_id_, nullptr, 0);
-  rdkafka::rd_kafka_DescribeConfigs(get_handle(), &request, 1, options.get(), queue.get());
-  rdkafka::rd_kafka_ConfigResource_destroy(request);
-  const std::string subject = fmt::format("settings of topic {:?} (see --skip-settings)", topic);
-  const auto event = TRY(wait_for_result(queue.get(), subject));
-  std::map<std::string, SourceSetting> settings;
+  if (broker_id >= 0)
+    rdkafka::rd_kafka_AdminOptions_set_broker(options.get(), broker_id, nullptr, 0);
+  rdkafka::rd_kafka_DescribeConfigs(get_handle(), requests.data(), requests.size(), options.get(),
+                                    queue.get());
+  for (auto* request : requests) rdkafka::rd_kafka_ConfigResource_destroy(request);
+  const auto describe_subject = [](std::string_view topic) {
+    return fmt::format("settings of topic {:?} (see --skip-settings)", topic);
+  };
+  const auto event = TRY(wait_for_result(queue.get(), describe_subject(*topics.begin())));
+  std::map<std::string, SourceSettings> settings;
   for (const auto* resource :
        get_elements(rdkafka::rd_kafka_DescribeConfigs_result_resources, event.get())) {
-    TRY(check_error(rdkafka::rd_kafka_ConfigResource_error(resource), subject));
-    for (const auto* entry : get_elements(rdkafka::rd_kafka_ConfigResource_configs, resource)) {
-      const char* const value = rdkafka::rd_kafka_ConfigEntry_value(entry);
-      const std::string name = rdkafka::rd_kafka_ConfigEntry_name(entry);
-      // An empty list can arrive as null.
-      if (value == nullptr && name == "cleanup.policy") settings[name] = {};
-      if (value == nullptr) continue;
-      // DescribeConfigs version 0 names an origin only for defaults.
-      const auto origin = rdkafka::rd_kafka_ConfigEntry_source(entry);
-      const char* const enforced_value = find_enforced_value(entry);
-      settings[name] = {.value = enforced_value != nullptr ? enforced_value : value,
-                        .is_explicit = origin == RD_KAFKA_CONFIG_SOURCE_DYNAMIC_TOPIC_CONFIG ||
-                                       origin == RD_KAFKA_CONFIG_SOURCE_UNKNOWN_CONFIG,
-                        .delayed_value = enforced_value != nullptr
-                                             ? std::optional<std::string>(value)
-                                             : std::nullopt};
-    }
+    const char* const topic = rdkafka::rd_kafka_ConfigResource_name(resource);
+    TRY(check_error(rdkafka::rd_kafka_ConfigResource_error(resource), describe_subject(topic)));
+    settings[topic] = parse_settings(resource);
   }
   return settings;
 }

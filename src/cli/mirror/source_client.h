@@ -23,6 +23,8 @@ struct SourceSetting {
   std::optional<std::string> delayed_value;
 };
 
+using SourceSettings = std::map<std::string, SourceSetting>;
+
 // One librdkafka handle for the source cluster, used by one thread at a time. Its errors are
 // kPermissionDenied, kUnsupportedVersion for a request that the source lacks, or kUnavailable.
 class SourceClient {
@@ -42,7 +44,11 @@ class SourceClient {
   std::string get_cluster_id() const;
   // position is RD_KAFKA_OFFSET_BEGINNING or RD_KAFKA_OFFSET_END.
   Result<OffsetMap> list_offsets(const std::vector<PartitionId>& ids, std::int64_t position);
-  Result<std::map<std::string, SourceSetting>> fetch_settings(const std::string& topic);
+  // Asks a leader of the last fetch_partition_count.
+  Result<SourceSettings> fetch_settings(const std::string& topic);
+  // Returns the settings by topic, from any broker that runs.
+  Result<std::map<std::string, SourceSettings>> fetch_topic_settings(
+      const std::set<std::string>& topics);
   // Returns when the last quota delay that the source has announced ends.
   MonotonicTime get_throttle_end_time() const { return throttle_end_time_; }
 
@@ -59,12 +65,18 @@ class SourceClient {
                                                            int timeout_ms = -1);
 
  private:
+  Result<std::map<std::string, SourceSettings>> describe_topics(const std::set<std::string>& topics,
+                                                                std::int32_t broker_id,
+                                                                int timeout_ms);
+
   Properties properties_;
   std::map<std::int32_t, io::Address> brokers_;
   // The last connection error since a request succeeded.
   std::string connection_error_;
   // A broker that led a partition in the last fetch_partition_count, or -1.
   std::int32_t leader_id_ = -1;
+  // The broker that answered the last fetch_partition_count, or -1.
+  std::int32_t responder_id_ = -1;
   // The leader of each partition in the last fetch_partition_count, by index.
   std::map<std::int32_t, std::int32_t> partition_leader_ids_;
   MonotonicTime throttle_end_time_;

@@ -32,6 +32,14 @@ void raise_property(Properties& properties, const std::string& name, Duration mi
 
 }  // namespace
 
+std::int64_t SourceChunk::find_last_gap_end(std::int64_t start_offset) const {
+  std::int64_t end = end_offset;
+  for (auto record = records.rbegin(); record != records.rend() && record->offset.value + 1 == end;
+       ++record)
+    --end;
+  return end > start_offset ? end : 0;
+}
+
 Result<std::unique_ptr<SourceReader>> SourceReader::create_reader(Properties properties,
                                                                   Duration timeout) {
   properties["queued.min.messages"] = std::to_string(kMaxQueuedRecordCount);

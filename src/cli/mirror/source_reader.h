@@ -19,6 +19,9 @@ struct SourceChunk {
   std::int64_t high_watermark = -1;
   // The source has no further committed record.
   bool is_at_end = false;
+
+  // Returns the end of the last offsets from start_offset on that hold no record, or 0.
+  std::int64_t find_last_gap_end(std::int64_t start_offset) const;
 };
 
 using SourceChunks = std::map<PartitionId, SourceChunk>;

@@ -13,6 +13,12 @@ tl::unexpected<Error> make_divergence_error(const PartitionId& id, const std::st
       id.describe_partition(), evidence, id.topic, id.topic);
 }
 
+tl::unexpected<MirrorError> report_divergence(const PartitionId& id, const std::string& evidence) {
+  tl::unexpected<MirrorError> error = attach_topic(id.topic, make_divergence_error(id, evidence));
+  error.value().diverged_index = id.index;
+  return error;
+}
+
 tl::unexpected<Error> make_identification_error(const std::string& topic) {
   return make_error(ErrorCode::kUnavailable, "source: topic {:?} has to be identified again",
                     topic);
@@ -26,7 +32,7 @@ Result<SourceVerifier> SourceVerifier::create_verifier(const MirrorOptions& opti
   verifier.reader_ = TRY(SourceReader::create_reader(std::move(properties), options.timeout));
   verifier.client_ = TRY(SourceClient::create_client(options.source_properties));
   verifier.timeout_ = std::max<Duration>(options.timeout, kSourceTimeoutMs * 1ms);
-  verifier.allows_gaps_ = options.should_renumber;
+  verifier.log_ = SourceLog(options.source_properties);
   return verifier;
 }
 
@@ -35,34 +41,80 @@ Result<OffsetMap> SourceVerifier::list_offsets(const auto& partitions, std::int6
   return client_->list_offsets({ids.begin(), ids.end()}, position);
 }
 
-MirrorResult<std::set<PartitionId>> SourceVerifier::verify_records(
-    std::map<PartitionId, RecordIdentity> expected) {
+MirrorResult<VerifiedAnchors> SourceVerifier::verify_records(Anchors expected) {
   TRY(check_ranges(expected));
   std::map<PartitionId, PartitionRange> ranges;
   for (const auto& [id, record] : expected)
     ranges[id] = {record.source_offset, record.source_offset + 1};
-  std::set<PartitionId> compared_ids;
-  TRY(visit_first_records(ranges, [&](const PartitionId& id, const SourceChunk& chunk) -> Result<> {
-    if (TRY(compare_record(id, expected.at(id), chunk))) compared_ids.insert(id);
+  VerifiedAnchors verified;
+  const auto compare_record = [&](const PartitionId& id,
+                                  const SourceChunk& chunk) -> MirrorResult<> {
+    const RecordIdentity& anchor = expected.at(id);
+    if (chunk.records.empty() || chunk.records.front().offset.value != anchor.source_offset) {
+      verified.absent_ids.insert(id);
+    } else if (identify_record(chunk.records.front()) == anchor) {
+      verified.compared.emplace(id, anchor);
+    } else {
+      return report_divergence(id,
+                               fmt::format("the source's record at offset={} differs from its copy",
+                                           anchor.source_offset));
+    }
     return {};
-  }));
-  return compared_ids;
+  };
+  TRY(visit_first_records(ranges, compare_record));
+  return verified;
 }
 
-MirrorResult<> SourceVerifier::verify_gaps(const std::map<PartitionId, PartitionRange>& gaps) {
-  return visit_first_records(
-      gaps, [&](const PartitionId& id, const SourceChunk& chunk) -> Result<> {
-        if (chunk.records.empty() || chunk.records.front().offset.value >= gaps.at(id).end)
-          return {};
-        return make_divergence_error(
-            id, fmt::format("the source has a record at offset={}, where the target has none",
-                            chunk.records.front().offset));
-      });
+MirrorResult<std::map<PartitionId, HistoryDoubt>> SourceVerifier::find_doubts(
+    const std::map<PartitionId, CopyTail>& tails, const std::set<PartitionId>& absent_ids) {
+  EpochMap epochs;
+  for (const auto& [id, tail] : tails) {
+    if (tail.leader_epoch) epochs[id] = *tail.leader_epoch;
+  }
+  const SourceLog::EpochEnds ends = TRY(log_.fetch_epoch_ends(epochs));
+  std::map<PartitionId, HistoryDoubt> doubts;
+  std::map<PartitionId, PartitionRange> gaps;
+  for (const auto& [id, tail] : tails) {
+    const auto end = ends.find(id);
+    if (end != ends.end() && end->second.end_offset < tail.gap.end) {
+      doubts[id] = {end->second.end_offset};
+    } else if (end != ends.end() && end->second.leader_epoch == tail.leader_epoch) {
+      // A lower epoch proves nothing. A log omits an epoch without records, but so does one that
+      // has an older leader's unreplicated records in its place.
+      continue;
+    } else if (absent_ids.contains(id)) {
+      doubts[id] = {};
+    } else if (tail.gap.start < tail.gap.end) {
+      gaps[id] = tail.gap;
+    }
+  }
+  for (const PartitionId& id : TRY(find_filled_gaps(std::move(gaps)))) doubts[id] = {};
+  return doubts;
+}
+
+MirrorResult<std::set<PartitionId>> SourceVerifier::find_filled_gaps(
+    std::map<PartitionId, PartitionRange> gaps) {
+  std::set<PartitionId> ids;
+  if (gaps.empty()) return ids;
+  const OffsetMap starts = TRY(list_offsets(gaps, RD_KAFKA_OFFSET_BEGINNING));
+  for (const auto& [id, end] : TRY(list_offsets(gaps, RD_KAFKA_OFFSET_END))) {
+    PartitionRange& gap = gaps.at(id);
+    gap.start = std::max(gap.start, starts.at(id));
+    // This end precedes the first open transaction, and the gap was read below one.
+    if (end < gap.end) ids.insert(id);
+    if (end < gap.end || gap.start >= gap.end) gaps.erase(id);
+  }
+  TRY(visit_first_records(gaps, [&](const PartitionId& id, const SourceChunk& chunk) {
+    if (!chunk.records.empty() && chunk.records.front().offset.value < gaps.at(id).end)
+      ids.insert(id);
+    return MirrorResult<>();
+  }));
+  return ids;
 }
 
 MirrorResult<> SourceVerifier::visit_first_records(
     std::map<PartitionId, PartitionRange> ranges,
-    absl::FunctionRef<Result<>(const PartitionId&, const SourceChunk&)> visit) {
+    absl::FunctionRef<MirrorResult<>(const PartitionId&, const SourceChunk&)> visit) {
   constexpr Duration kRangeCheckInterval = 1s;
   for (const auto& [id, range] : ranges) TRY(reader_->start_partition(id, range.start, range.end));
   MonotonicTime check_time;
@@ -70,7 +122,7 @@ MirrorResult<> SourceVerifier::visit_first_records(
     for (const auto& [id, chunk] : TRY(reader_->read_chunks(100ms))) {
       // The high watermark of a new Kafka leader can be below the range's end for a moment.
       if (chunk.records.empty() && chunk.end_offset < ranges.at(id).end) continue;
-      TRY(attach_topic(id.topic, visit(id, chunk)));
+      TRY(visit(id, chunk));
       reader_->stop_partition(id);
       ranges.erase(id);
       progress_time = std::chrono::steady_clock::now();
@@ -88,34 +140,23 @@ MirrorResult<> SourceVerifier::visit_first_records(
   return {};
 }
 
-MirrorResult<> SourceVerifier::check_ranges(std::map<PartitionId, RecordIdentity>& expected) {
+MirrorResult<> SourceVerifier::check_ranges(Anchors& expected) {
   if (expected.empty()) return {};
   const OffsetMap starts = TRY(list_offsets(expected, RD_KAFKA_OFFSET_BEGINNING));
   for (const auto& [id, end] : TRY(list_offsets(expected, RD_KAFKA_OFFSET_END))) {
     const std::int64_t offset = expected.at(id).source_offset;
-    TRY(attach_topic(id.topic, check_source_end(id, offset + 1, end)));
+    TRY(check_source_end(id, offset + 1, end));
     if (offset < starts.at(id)) expected.erase(id);
   }
   return {};
 }
 
-Result<> check_source_end(const PartitionId& id, std::int64_t copied_end, std::int64_t source_end) {
+MirrorResult<> check_source_end(const PartitionId& id, std::int64_t copied_end,
+                                std::int64_t source_end) {
   if (copied_end <= source_end) return {};
-  return make_divergence_error(
+  return report_divergence(
       id, fmt::format("the source ends at offset={}, below the copy's end at offset={}", source_end,
                       copied_end));
-}
-
-Result<bool> SourceVerifier::compare_record(const PartitionId& id, RecordIdentity expected,
-                                            const SourceChunk& chunk) const {
-  const bool is_present =
-      !chunk.records.empty() && chunk.records.front().offset.value == expected.source_offset;
-  if (is_present ? identify_record(chunk.records.front()) == expected
-                 : allows_gaps_ || compacted_topics_.contains(id.topic))
-    return is_present;
-  return make_divergence_error(id,
-                               fmt::format("the source's record at offset={} differs from its copy",
-                                           expected.source_offset));
 }
 
 }  // namespace vrlog::cli

@@ -18,6 +18,11 @@ void MirrorStatus::record_target_end(const PartitionId& id, std::int64_t end_off
   partitions_[id].target_end = end_offset;
 }
 
+void MirrorStatus::record_gap(const PartitionId& id, std::int64_t gap_end) {
+  const std::scoped_lock lock(mutex_);
+  partitions_[id].gap_end = std::max(partitions_[id].gap_end, gap_end);
+}
+
 void MirrorStatus::record_source_end(const PartitionId& id, std::int64_t end_offset) {
   const std::scoped_lock lock(mutex_);
   std::int64_t& source_end = partitions_[id].source_end;
@@ -63,6 +68,11 @@ std::int64_t MirrorStatus::get_position(const PartitionId& id) const {
 std::int64_t MirrorStatus::get_target_end(const PartitionId& id) const {
   const std::scoped_lock lock(mutex_);
   return partitions_.at(id).target_end;
+}
+
+std::int64_t MirrorStatus::get_gap_end(const PartitionId& id) const {
+  const std::scoped_lock lock(mutex_);
+  return partitions_.at(id).gap_end;
 }
 
 Json MirrorStatus::make_report() const {

@@ -23,6 +23,8 @@ class MirrorStatus {
   void record_copy(const PartitionId& id, std::int64_t position, std::size_t record_count);
   // This process has appended or verified the target's records up to end_offset.
   void record_target_end(const PartitionId& id, std::int64_t end_offset);
+  // The source's offset before gap_end may hold no record. It precedes the record_copy of that gap.
+  void record_gap(const PartitionId& id, std::int64_t gap_end);
   void record_source_end(const PartitionId& id, std::int64_t end_offset);
   // For all partitions. The lag is unknown while the last call is overdue.
   void record_source_ends(const OffsetMap& end_offsets);
@@ -37,6 +39,7 @@ class MirrorStatus {
   std::uint64_t get_copied_record_count() const;
   std::int64_t get_position(const PartitionId& id) const;
   std::int64_t get_target_end(const PartitionId& id) const;
+  std::int64_t get_gap_end(const PartitionId& id) const;
   Json make_report() const;
   // Shows the progress every second until stop is requested: as a line of JSON on standard output
   // if is_json, and otherwise on standard error.
@@ -46,6 +49,7 @@ class MirrorStatus {
   struct PartitionProgress {
     std::int64_t position = -1;
     std::int64_t target_end = -1;
+    std::int64_t gap_end = 0;
     std::int64_t source_end = 0;
   };
 

@@ -105,31 +105,40 @@ Result<CopyEnd> TargetCluster::fetch_copy_end(const PartitionId& id, PartitionRa
   for (std::int64_t end = range.end, length = 1; end > range.start && !result.last_record;
        end -= length, length *= 2) {
     const auto visit_record = [&](const partition::Record& record) {
-      if (record.offset.value >= end) return;
       const bool is_last = record.offset.value + 1 == range.end;
       result.last_record =
           is_last && is_renumbered ? identify_renumbered_record(record) : identify_record(record);
       if (is_last) result.source_end = result.last_record->source_offset + 1;
     };
-    for (std::int64_t offset = std::max(end - length, range.start); offset < end;) {
-      const auto response =
-          TRY(fetch_batches(id, offset, length == 1 ? 1 : kMaxExtentSize, /*is_committed=*/true));
-      if (response.records.empty()) {
-        return make_error(ErrorCode::kUnavailable,
-                          "{} of the target has no batch at offset={}, or an open transaction",
-                          id.describe_partition(), offset);
-      }
-      CommittedFilter filter(response.aborted_transactions);
-      Bytes rest = response.records;
-      for (std::optional<storage::BatchView> batch;
-           offset < end && (batch = storage::take_batch(rest));) {
-        offset = batch->get_end_offset().value;
-        if (filter.admit_batch(*batch))
-          TRY(partition::for_each_record(batch->get_bytes(), visit_record));
-      }
-    }
+    for (std::int64_t offset = std::max(end - length, range.start); offset < end;)
+      offset = TRY(visit_records(id, {offset, end}, visit_record));
   }
   return result;
+}
+
+Result<std::int64_t> TargetCluster::visit_records(
+    const PartitionId& id, PartitionRange range,
+    absl::FunctionRef<void(const partition::Record&)> visit_record) {
+  const auto response = TRY(fetch_batches(
+      id, range.start, range.end - range.start == 1 ? 1 : kMaxExtentSize, /*is_committed=*/true));
+  if (response.records.empty()) {
+    return make_error(ErrorCode::kUnavailable,
+                      "{} of the target has no batch at offset={}, or an open transaction",
+                      id.describe_partition(), range.start);
+  }
+  CommittedFilter filter(response.aborted_transactions);
+  Bytes rest = response.records;
+  std::int64_t offset = range.start;
+  for (std::optional<storage::BatchView> batch;
+       offset < range.end && (batch = storage::take_batch(rest));) {
+    offset = batch->get_end_offset().value;
+    if (!filter.admit_batch(*batch)) continue;
+    TRY(partition::for_each_record(batch->get_bytes(), [&](const partition::Record& record) {
+      if (record.offset.value >= range.start && record.offset.value < range.end)
+        visit_record(record);
+    }));
+  }
+  return offset;
 }
 
 Result<CopyExtent> TargetCluster::fetch_extent(const PartitionId& id, std::int64_t offset,

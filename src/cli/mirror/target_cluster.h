@@ -10,12 +10,6 @@
 
 namespace vrlog::cli {
 
-// The offsets [start, end) of a partition.
-struct PartitionRange {
-  std::int64_t start = 0;
-  std::int64_t end = 0;
-};
-
 // Consecutive batches of the target, with the offsets [start_offset, end_offset).
 struct CopyExtent {
   std::int64_t start_offset = 0;
@@ -59,6 +53,10 @@ class TargetCluster {
   // Passes over the markers and aborted records that range ends with. is_renumbered is for its last
   // offset.
   Result<CopyEnd> fetch_copy_end(const PartitionId& id, PartitionRange range, bool is_renumbered);
+  // Visits the committed records of the first batches of range. Returns the end of those batches.
+  Result<std::int64_t> visit_records(
+      const PartitionId& id, PartitionRange range,
+      absl::FunctionRef<void(const partition::Record&)> visit_record);
   // Returns some batches from offset on or, if offset is deleted, the deleted range with size 0.
   Result<CopyExtent> fetch_extent(const PartitionId& id, std::int64_t offset, bool is_renumbered);
   // Sends mirrored records (partition/mirrored_batches.h). No result has a retriable error.

@@ -3,8 +3,9 @@
 #include <absl/strings/numbers.h>
 #include <fnmatch.h>
 
+#include "cli/mirror/removal_settings.h"
 #include "control/topic_settings.h"
-#include "control/topic_state.h"
+#include "format/features.h"
 
 namespace vrlog::cli {
 namespace {
@@ -17,13 +18,21 @@ bool is_enforced_setting(const std::string& key) {
                             &control::EffectiveSetting::name) > 0;
 }
 
-// Returns whether settings has a value for the retention limit key that is below that of config.
-bool has_lower_limit(const Properties& settings, const std::string& key, const Json& config) {
-  // -1 means no limit.
-  const auto get_limit = [&](const control::TopicSettings& values) {
-    return static_cast<std::uint64_t>(control::get_integer_setting(values, key));
-  };
-  return settings.contains(key) && get_limit({{key, settings.at(key)}}) < get_limit(config);
+// Returns the values of kRemovalKeys that are set in the source, regardless of their delay.
+Properties list_requested_settings(const SourceSettings& source_settings) {
+  Properties settings;
+  for (const char* key : kRemovalKeys) {
+    const auto setting = source_settings.find(key);
+    if (setting == source_settings.end()) continue;
+    const std::string value = setting->second.delayed_value.value_or(setting->second.value);
+    if (const auto normalized = control::normalize_setting(key, value)) {
+      settings.emplace(key, *normalized);
+    } else if (setting->first == control::kCleanupPolicyKey) {
+      // The policy list is empty, so Kafka ignores the limits.
+      settings.insert({{key, "delete"}, {"retention.ms", "-1"}, {"retention.bytes", "-1"}});
+    }
+  }
+  return settings;
 }
 
 }  // namespace
@@ -53,7 +62,7 @@ MirrorResult<TopicSizes> TopicSynchronizer::prepare_topics() {
   std::map<std::string, Json> targets = TRY(list_targets());
   // No topic is created unless the source can serve all of them.
   source_sizes_.clear();
-  source_retention_.clear();
+  std::map<std::string, std::optional<SourceSettings>> described_settings;
   context_.keys_within_source_retention.clear();
   std::erase_if(suspended_names_, [&](const std::string& name) {
     return !names_.contains(name) || (known_targets_.contains(name) && !targets.contains(name));
@@ -62,7 +71,9 @@ MirrorResult<TopicSizes> TopicSynchronizer::prepare_topics() {
   for (const std::string& name : names_) {
     if (suspended_names_.contains(name)) continue;
     source_sizes_[name] = TRY(context_.source->fetch_partition_count(name));
-    source_settings_[name] = TRY(attach_topic(name, fetch_settings(name)));
+    described_settings[name] = TRY(attach_topic(name, fetch_source_settings(name)));
+    source_settings_[name] =
+        TRY(attach_topic(name, choose_settings(name, described_settings.at(name))));
   }
   if (known_targets_.empty()) TRY(check_cluster_ids());
   TopicSizes target_sizes;
@@ -77,8 +88,7 @@ MirrorResult<TopicSizes> TopicSynchronizer::prepare_topics() {
     context_.target_topic_ids[name] = target.at("topic_id");
     Properties settings = source_settings_.at(name);
     settings.merge(target.at("config").get<Properties>());
-    if (!context_.options.should_renumber && control::has_cleanup_policy(settings, "compact"))
-      context_.compacted_topics.insert(name);
+    record_removal_settings(target, described_settings.at(name));
     context_.sparse_topics.erase(name);
     if (!context_.options.should_renumber &&
         has_feature(FormatVersion{target.value<std::uint16_t>("format_version", 1)},
@@ -89,13 +99,6 @@ MirrorResult<TopicSizes> TopicSynchronizer::prepare_topics() {
     promotion_count.reset();
     if (target.contains("promotion_count"))
       target.at("promotion_count").get_to(promotion_count.emplace());
-    // A shorter limit of the target does not count during its delay, in which it can be undone.
-    const Json enforced_limits = target.value("enforced_retention", target.at("config"));
-    const Properties& source_limits = source_retention_[name];
-    for (const auto& [key, limit] : source_limits) {
-      if (!has_lower_limit(source_limits, key, enforced_limits))
-        context_.keys_within_source_retention[name].insert(key);
-    }
     target_sizes[name] = target.at("partition_count");
     if (target_sizes.at(name) <= partition_count) continue;
     return attach_topic(
@@ -108,6 +111,35 @@ MirrorResult<TopicSizes> TopicSynchronizer::prepare_topics() {
   return target_sizes;
 }
 
+void TopicSynchronizer::record_removal_settings(
+    const Json& target, const std::optional<SourceSettings>& source_settings) {
+  const std::string name = target.at("name");
+  const Properties requested = list_requested_settings(source_settings.value_or(SourceSettings()));
+  const Properties current = target.at("config");
+  const bool has_compaction = control::has_cleanup_policy(requested, "compact");
+  if (has_compaction || control::has_cleanup_policy(current, "compact"))
+    context_.compacted_topics.insert(name);
+  context_.tombstone_retentions_ms.erase(name);
+  if (has_compaction || !source_settings) {
+    context_.tombstone_retentions_ms[name] =
+        control::get_integer_setting(requested, kTombstoneRetentionKey);
+  }
+  context_.guarded_settings.erase(name);
+  if (!source_settings || !context_.options.should_copy_settings) return;
+  context_.removal_settings[name] = select_removal_settings(*source_settings, false);
+  Properties result = source_settings_.at(name);
+  result.merge(Properties(current));
+  if (can_remove_new_records(result))
+    context_.guarded_settings[name] = select_removal_settings(*source_settings, true);
+  // A stricter setting of the target does not count during its delay, in which it can be undone.
+  Properties enforced = target.value("enforced_retention", Json::object());
+  enforced.merge(Properties(current));
+  for (const auto& [key, value] : requested) {
+    if (!is_stricter(requested, enforced, key))
+      context_.keys_within_source_retention[name].insert(key);
+  }
+}
+
 MirrorResult<TopicSizes> TopicSynchronizer::sync_topics(const ProtectedLimits& protected_limits) {
   // A request to the source can take long, and a promoted topic must not change.
   const std::map<std::string, Json> targets = TRY(list_targets());
@@ -117,7 +149,7 @@ MirrorResult<TopicSizes> TopicSynchronizer::sync_topics(const ProtectedLimits& p
   });
   for (const auto& [name, partition_count] : source_sizes_) {
     if (protected_limits.contains(name))
-      remove_shorter_retention(targets.at(name), protected_limits.at(name));
+      reject_stricter_settings(targets.at(name), protected_limits.at(name));
     const Json& target = targets.at(name);
     const auto alter_topic = [&](Properties settings) {
       return alter_target(target, partition_count, std::move(settings));
@@ -128,16 +160,15 @@ MirrorResult<TopicSizes> TopicSynchronizer::sync_topics(const ProtectedLimits& p
   return source_sizes_;
 }
 
-void TopicSynchronizer::remove_shorter_retention(const Json& topic, const Properties& reasons) {
+void TopicSynchronizer::reject_stricter_settings(const Json& topic, const Properties& reasons) {
   const std::string name = topic.at("name");
-  Properties& settings = source_settings_.at(name);
   for (const auto& [key, reason] : reasons) {
-    if (context_.options.setting_overrides.contains(key) ||
-        !has_lower_limit(settings, key, topic.at("config")))
-      continue;
-    settings.erase(key);
+    const std::optional<std::string> rejected_key = reject_stricter_setting(
+        key, topic.at("config"), context_.options.setting_overrides, source_settings_.at(name));
+    if (!rejected_key) continue;
     context_.status.print_notice(fmt::format(
-        "topic {:?}: the lower {} is not copied {}; --config sets it", name, key, reason));
+        "topic {:?}: the {} {} is not copied {}; --config sets it", name,
+        *rejected_key == control::kCleanupPolicyKey ? "stricter" : "lower", *rejected_key, reason));
   }
 }
 
@@ -167,17 +198,30 @@ Result<std::map<std::string, Json>> TopicSynchronizer::list_targets() {
   return targets;
 }
 
-Result<Properties> TopicSynchronizer::fetch_settings(const std::string& name) {
-  Properties settings = context_.options.setting_overrides;
-  if (!context_.options.should_copy_settings) return settings;
-  auto source_settings = context_.source->fetch_settings(name);
-  if (!source_settings && source_settings.error().code == ErrorCode::kUnsupportedVersion) {
-    context_.status.print_notice("the source lacks DescribeConfigs, so no topic setting is copied");
-    return settings;
+Result<std::optional<SourceSettings>> TopicSynchronizer::fetch_source_settings(
+    const std::string& name) {
+  if (undescribed_names_.contains(name)) return std::nullopt;
+  Result<SourceSettings> settings = context_.source->fetch_settings(name);
+  if (settings) {
+    settings->try_emplace(control::kCleanupPolicyKey, SourceSetting{"delete"});
+    return *std::move(settings);
   }
-  if (!source_settings) return tl::unexpected(source_settings.error());
-  const std::string policy =
-      source_settings->try_emplace("cleanup.policy", SourceSetting{"delete"}).first->second.value;
+  const ErrorCode code = settings.error().code;
+  if (!context_.options.should_copy_settings && code != ErrorCode::kUnavailable) {
+    undescribed_names_.insert(name);
+  } else if (code == ErrorCode::kUnsupportedVersion) {
+    context_.status.print_notice("the source lacks DescribeConfigs, so no topic setting is copied");
+  } else {
+    return tl::unexpected(settings.error());
+  }
+  return std::nullopt;
+}
+
+Result<Properties> TopicSynchronizer::choose_settings(
+    const std::string& name, const std::optional<SourceSettings>& source_settings) {
+  Properties settings = context_.options.setting_overrides;
+  if (!context_.options.should_copy_settings || !source_settings) return settings;
+  const std::string& policy = source_settings->at(control::kCleanupPolicyKey).value;
   // The translation of committed offsets needs every renumbered record.
   if (policy.find("compact") != std::string::npos && context_.options.should_renumber) {
     settings.emplace(control::kCleanupPolicyKey, "delete");
@@ -187,13 +231,6 @@ Result<Properties> TopicSynchronizer::fetch_settings(const std::string& name) {
   // Kafka ignores the retention limits of any other topic, also of one whose policy list is empty.
   const bool has_retention = policy.find("delete") != std::string::npos;
   if (!has_retention) settings.insert({{"retention.ms", "-1"}, {"retention.bytes", "-1"}});
-  for (const char* key : control::kRetentionKeys) {
-    const auto setting = source_settings->find(key);
-    if (setting == source_settings->end()) continue;
-    const auto limit = control::normalize_setting(
-        key, setting->second.delayed_value.value_or(setting->second.value));
-    if (limit) source_retention_[name][key] = has_retention ? *limit : "-1";
-  }
   for (const auto& [key, setting] : *source_settings) {
     if (control::is_inert_setting(key) && !setting.is_explicit) continue;
     // Kafka 4 limits timestamps by default, and a target without that feature would refuse it.

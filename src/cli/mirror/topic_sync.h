@@ -37,12 +37,19 @@ class TopicSynchronizer {
   Result<bool> has_timestamp_limits(const std::string& name, const std::string& key);
   // Stops copying the promoted topics, and returns the other topics of the target by name.
   Result<std::map<std::string, Json>> list_targets();
-  Result<Properties> fetch_settings(const std::string& name);
+  // Returns no value if the source lacks DescribeConfigs, or denies it under --skip-settings.
+  Result<std::optional<SourceSettings>> fetch_source_settings(const std::string& name);
+  // Returns the settings for the target.
+  Result<Properties> choose_settings(const std::string& name,
+                                     const std::optional<SourceSettings>& source_settings);
+  // Stores in the context how each side removes records. target is the entry of topic.list.
+  void record_removal_settings(const Json& target,
+                               const std::optional<SourceSettings>& source_settings);
   // Adds the nearest value that vrlog accepts to settings, and names a difference.
   void copy_setting(const std::string& name, const std::string& key, const SourceSetting& setting,
                     Properties& settings);
-  // Removes each source limit that has a key in reasons and is below that of the target's topic.
-  void remove_shorter_retention(const Json& topic, const Properties& reasons);
+  // Rejects each source setting that has a key in reasons and is stricter than that of topic.
+  void reject_stricter_settings(const Json& topic, const Properties& reasons);
   Result<> check_cluster_ids();
   Result<Json> create_target(const std::string& name, std::int32_t partition_count,
                              Properties settings);
@@ -57,8 +64,8 @@ class TopicSynchronizer {
   // What prepare_topics has read, by topic.
   TopicSizes source_sizes_;
   std::map<std::string, Properties> source_settings_;
-  // The limits that are set in the source, regardless of their delay and of --config.
-  std::map<std::string, Properties> source_retention_;
+  // With --skip-settings, the topics whose settings the source has refused. It logs each denial.
+  std::set<std::string> undescribed_names_;
   // The topics that this process has seen as mirror targets.
   TopicSizes known_targets_;
   std::set<std::string> suspended_names_;

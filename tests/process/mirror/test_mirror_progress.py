@@ -10,7 +10,7 @@ from kafka.protocol.offset import OffsetRequest
 from harness.commands import VRLOG, run_command, wait_until
 from harness.mirroring import (API_VERSION, TOPIC, Follower, commit_offsets, get_refusal,
                                make_lines, make_mirror_command, open_consumer, read_commits,
-                               read_values, run_mirror)
+                               read_values, replace_handler, run_interrupted_mirror, run_mirror)
 from harness.mock_kafka import EARLIEST_TIMESTAMP, MockLog
 from harness.releases.release_binaries import PREVIOUS_FORMAT, PREVIOUS_RELEASE
 from kafka import KafkaProducer, TopicPartition
@@ -27,20 +27,6 @@ def delete_records(cluster, end_offset):
 
 def run_released_mirror(source, target, *arguments):
     run_command(PREVIOUS_RELEASE, *make_mirror_command(source, target, *arguments)[1:])
-
-
-def run_interrupted_mirror(source, target):
-    """Like a mirror that is killed after an append, it leaves the stored progress behind."""
-    partition = TopicPartition(TOPIC, 0)
-    with open_consumer(target, group_id="vrlog-mirror") as consumer:
-        progress = consumer.committed(partition, metadata=True)
-        run_mirror(source, target)
-        consumer.commit({partition: progress})
-
-
-def replace_handler(kafka, old_handler, new_handler):
-    [request_type] = [key for key, handler in kafka.handlers.items() if handler == old_handler]
-    kafka.handlers[request_type] = new_handler
 
 
 def withhold_records(kafka, first_offset):

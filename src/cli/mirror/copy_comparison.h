@@ -1,0 +1,38 @@
+#pragma once
+
+#include "cli/mirror/context.h"
+#include "cli/mirror/copy_progress.h"
+
+namespace vrlog::cli {
+
+// Why a copy is no state that compaction can have made of its source's log.
+struct CopyDifference {
+  enum class Kind : std::uint8_t {
+    // The two sides have different records at the offset.
+    kRecord,
+    // The copy lacks a record that compaction cannot have removed from it.
+    kMissingRecord,
+    // The source lacks a record that compaction cannot have replaced there.
+    kExtraRecord,
+  };
+
+  Kind kind = Kind::kRecord;
+  std::int64_t offset = 0;
+
+  std::string describe_difference() const;
+  bool operator==(const CopyDifference&) const = default;
+};
+
+struct CopyComparison {
+  std::optional<CopyDifference> difference;
+  // The last compared record that both sides have.
+  std::optional<RecordIdentity> last_common_record;
+};
+
+// Reads a partition on both sides. A
+// record that only one side has is no difference if a later one has replaced it. Finding that out
+// takes a second pass over all records, and memory for each key. Copiers may be running.
+MirrorResult<CopyComparison> compare_copy(MirrorContext& context, const PartitionId& id,
+                                          const CopyProgress& progress);
+
+}  // namespace vrlog::cli

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "cli/kafka/client.h"
+#include "cli/mirror/options.h"
+#include "cli/mirror/partition_id.h"
+#include "kafka/protocol/offsets.h"
+
+namespace vrlog::cli {
+
+using EpochMap = std::map<PartitionId, std::int32_t>;
+
+// Reads what librdkafka 2.0 hides of the source's logs: their leader epochs and their batches. Its
+// results are empty if the source refuses or lacks a request, or if only librdkafka can connect.
+// Its errors are kUnavailable.
+class SourceLog {
+ public:
+  using EpochEnds = std::map<PartitionId, protocol::EpochEndOffset>;
+
+  SourceLog() = default;
+  explicit SourceLog(const Properties& source_properties);
+
+  // Returns the epoch of each partition's leader.
+  Result<EpochMap> fetch_current_epochs(const std::vector<PartitionId>& ids);
+  // For each of epochs, returns the highest epoch of the log up to that one, and its end.
+  Result<EpochEnds> fetch_epoch_ends(const EpochMap& epochs);
+  // Returns whether each offset of range is known to hold a record, an aborted record or a marker,
+  // so that compaction has removed nothing.
+  bool is_dense(const PartitionId& id, PartitionRange range);
+
+ private:
+  // Sends each of queries to its leader.
+  template <typename Request, typename Response, typename Query>
+  Result<std::map<PartitionId, Response>> query_leaders(
+      const std::map<PartitionId, Query>& queries);
+
+  std::optional<KafkaClient> client_;
+  bool has_checked_support_ = false;
+};
+
+}  // namespace vrlog::cli

@@ -1,0 +1,57 @@
+#include "cli/mirror/tombstone_guard.h"
+
+#include "cli/mirror/copy_comparison.h"
+#include "cli/mirror/source_verifier.h"
+
+namespace vrlog::cli {
+
+void TombstoneGuard::record_source_ends(const OffsetMap& ends, WallTime time) {
+  for (const auto& [id, end] : ends) {
+    latest_ends_[id] = {end, time};
+    awaited_ends_.emplace(id, latest_ends_.at(id));
+  }
+}
+
+MirrorResult<bool> TombstoneGuard::check_partition(const PartitionId& id, CopyProgress& progress) {
+  TombstoneCheck& check = progress.tombstone_check;
+  const auto setting = context_.tombstone_retentions_ms.find(id.topic);
+  const std::int64_t retention_ms =
+      setting == context_.tombstone_retentions_ms.end() ? INT64_MAX : setting->second;
+  check.retention_ms = std::min(check.retention_ms, retention_ms);
+  // The gap and the time are read after the position, so they cover it.
+  const std::int64_t position = context_.status.get_position(id);
+  const bool needs_comparison =
+      context_.status.get_gap_end(id) > check.source_offset &&
+      (get_system_time().time_since_epoch() / 1ms) - check.time_ms >= check.retention_ms;
+  const SourceEnd latest_end = latest_ends_.at(id);
+  const SourceEnd end = position >= latest_end.offset ? latest_end : awaited_ends_.at(id);
+  if (position < end.offset) return !needs_comparison;
+  if (needs_comparison) {
+    const MonotonicTime start_time = std::chrono::steady_clock::now();
+    if (context_.options.should_follow && start_time < next_comparison_times_[id]) return false;
+    TRY(compare_keys(id, progress));
+    constexpr int kComparisonIntervalFactor = 10;
+    next_comparison_times_[id] =
+        start_time + (kComparisonIntervalFactor * (std::chrono::steady_clock::now() - start_time));
+  }
+  check = {end.time.time_since_epoch() / 1ms, position, retention_ms};
+  awaited_ends_[id] = latest_end;
+  return true;
+}
+
+MirrorResult<> TombstoneGuard::compare_keys(const PartitionId& id, const CopyProgress& progress) {
+  const std::optional<CopyDifference> difference =
+      TRY(compare_copy(context_, id, progress)).difference;
+  if (!difference) return {};
+  if (difference->kind != CopyDifference::Kind::kExtraRecord)
+    return attach_topic(id.topic, make_divergence_error(id, difference->describe_difference()));
+  return attach_topic(
+      id.topic,
+      make_error(ErrorCode::kFailedPrecondition,
+                 "{} has missed a tombstone: the source has deleted the key of its record at "
+                 "offset={}, and delete.retention.ms has passed. Delete that key in the source "
+                 "again, or run `vrlog topic delete {}` on the target to copy the topic anew",
+                 id.describe_partition(), difference->offset, id.topic));
+}
+
+}  // namespace vrlog::cli

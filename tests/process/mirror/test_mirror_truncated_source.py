@@ -1,0 +1,157 @@
+"""A mirror never takes a truncated source for the log that it has copied."""
+
+import shutil
+
+import pytest
+
+from harness.clients.transactions import create_transactional_producer, write_transaction
+from harness.commands import wait_until
+from harness.mirroring import (TOPIC, Follower, append_keys, get_refusal, read_records, read_table,
+                               read_values, run_interrupted_mirror, run_mirror, write_keys)
+from harness.mock_kafka import MockLog
+
+COMPACTED = {"cleanup.policy": "compact", "max.compaction.lag.ms": 1}
+
+
+def back_up_source(source, directory):
+    source.run_dev("stop", 1)
+    shutil.copytree(source.get_data_directory(1), directory / "backup")
+    source.run_dev("up")
+
+
+def restore_source(source, directory):
+    source.run_dev("stop", 1)
+    shutil.rmtree(source.get_data_directory(1))
+    shutil.copytree(directory / "backup", source.get_data_directory(1))
+    source.run_dev("up", "--timeout=2s", expected_status=None)
+
+    def confirm_restore():
+        source.run_admin("node", "confirm-restore", "--timeout=5s", expected_status=None)
+        return source.run_client("consume", TOPIC, "--timeout=2s", expected_status=None).stdout
+
+    wait_until(confirm_restore, "the restored source")
+
+
+def replace_tail(log, end_offset, *lines):
+    """Truncates a MockLog and appends lines, in one step."""
+    tail = MockLog(end_offset)
+    append_keys(tail, *lines)
+    log.aborted_transactions = []
+    log.batches = [batch for batch in log.batches if batch[0] <= end_offset] + tail.batches
+
+
+@pytest.mark.bug(1225)
+@pytest.mark.parametrize("has_record", [False, True])
+@pytest.mark.parametrize("is_following", [False, True])
+def test_records_in_the_last_gap_are_a_divergence(kafka, target, has_record, is_following):
+    kafka.topics[TOPIC] = [log := MockLog()]
+    append_keys(log, *["old:1"] * has_record)
+    start_offset = log.end_offset
+    log.append_transaction([b"aborted"], is_committed=False)
+    run_mirror(kafka, target)
+    expected = read_values(target)
+    if is_following:
+        with Follower(kafka, target, sync_interval="1h") as follower:
+            follower.wait_for_report(lambda report: report["lag"] == 0)
+            replace_tail(log, start_offset, "new:1", "new:2", "new:3")
+            message = follower.wait_for_exit(1)
+    else:
+        replace_tail(log, start_offset, "new:1", "new:2", "new:3")
+        message = get_refusal(kafka, target)
+    assert f"a record at offset={start_offset}, where the target has none" in message
+    assert read_values(target) == expected
+
+
+@pytest.mark.bug(1225)
+def test_restore_of_an_aborted_tail_is_a_divergence(source, target, tmp_path):
+    source.create_topic(TOPIC, 1, 1)
+    source.produce_lines(TOPIC, ["old"])
+    back_up_source(source, tmp_path)
+    write_transaction(create_transactional_producer(source.bootstrap, "writer"), TOPIC, ["aborted"],
+                      is_committed=False)
+    run_mirror(source, target)
+    restore_source(source, tmp_path)
+    source.produce_lines(TOPIC, ["a", "b", "c"])
+    assert "has diverged" in get_refusal(source, target)
+    assert target.consume_lines(TOPIC) == ["old"]
+
+
+@pytest.mark.bug(1226)
+@pytest.mark.parametrize("copy_lost_records", [run_mirror, run_interrupted_mirror])
+def test_leader_epochs_show_a_restore_that_compaction_has_hidden(source, target, tmp_path,
+                                                                 copy_lost_records):
+    """The keys of the two sides agree, so nothing else shows it."""
+    source.create_topic(TOPIC, 1, 1, COMPACTED)
+    write_keys(source, "static:1")
+    run_mirror(source, target)
+    back_up_source(source, tmp_path)
+    write_keys(source, "position:lost")
+    copy_lost_records(source, target)
+    restore_source(source, tmp_path)
+    write_keys(source, "position:1")
+    write_keys(source, "position:2")
+    wait_until(lambda: len(read_records(source)) == 2, "compaction")
+    assert "it has lost the offsets from 1 on" in get_refusal(source, target)
+    target.run_admin("topic", "promote", TOPIC, expected_status=1)
+
+
+@pytest.mark.bug(1226)
+def test_keys_show_a_truncation_of_a_source_without_epochs(kafka, target):
+    kafka.topics[TOPIC] = [log := MockLog()]
+    kafka.settings = {"cleanup.policy": "compact"}
+    append_keys(log, "static:1", "lost:1", "position:1")
+    run_mirror(kafka, target)
+    replace_tail(log, 1, "new:1", "position:2", "position:3")
+    log.remove_batch(2)
+    assert "has diverged" in get_refusal(kafka, target)
+
+
+@pytest.mark.bug(1226)
+def test_divergence_is_stored_until_the_source_has_the_records_again(kafka, target):
+    kafka.topics[TOPIC] = [log := MockLog()]
+    kafka.settings = {"cleanup.policy": "compact"}
+    append_keys(log, "static:1", "position:lost")
+    run_mirror(kafka, target)
+    original_batches = log.batches
+    replace_tail(log, 1, "position:1")
+    assert "differs from its copy" in get_refusal(kafka, target)
+    append_keys(log, "position:2")
+    log.remove_batch(1)
+    assert "an earlier mirror has found that" in get_refusal(kafka, target)
+    log.batches = original_batches
+    append_keys(log, "position:3")
+    run_mirror(kafka, target)
+    assert read_table(target) == {"static": "1", "position": "3"}
+
+
+@pytest.mark.bug(1226)
+def test_restored_source_continues_after_it_was_refilled_from_its_copy(source, target, tmp_path):
+    source.create_topic(TOPIC, 1, 1)
+    source.produce_lines(TOPIC, ["old"])
+    back_up_source(source, tmp_path)
+    source.produce_lines(TOPIC, ["lost"])
+    run_mirror(source, target)
+    restore_source(source, tmp_path)
+    assert "has diverged" in get_refusal(source, target)
+    source.run_admin("topic", "demote", TOPIC)
+    run_mirror(target, source)
+    source.run_admin("topic", "promote", TOPIC)
+    source.produce_lines(TOPIC, ["new"])
+    run_mirror(source, target)
+    assert target.consume_lines(TOPIC) == ["old", "lost", "new"]
+
+
+@pytest.mark.bug(1226)
+def test_killed_mirror_has_stored_the_epoch_of_its_last_append(cluster, target):
+    cluster.create_topic(TOPIC, 1, 3, COMPACTED)
+    write_keys(cluster, "static:1")
+    with Follower(cluster, target, sync_interval="1h") as follower:
+        follower.wait_for_report(lambda report: report["lag"] == 0)
+        cluster.run_dev("kill", cluster.list_partitions(TOPIC)[0]["leader"])
+        write_keys(cluster, "position:1")
+        follower.wait_for_report(lambda report: report["copied_record_count"] == 2)
+    cluster.run_dev("up")
+    write_keys(cluster, "position:2")
+    wait_until(lambda: len(read_records(cluster)) == 2, "compaction")
+    run_mirror(cluster, target)
+    assert read_table(target) == {"static": "1", "position": "2"}
