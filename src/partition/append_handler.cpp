@@ -156,7 +156,9 @@ std::int64_t AppendHandler::get_predecessor_timeout_ms(BatchView batch) const {
       context_.host.get_format_version() >= ExpiredProducers::kFirstVersion
           ? log.expired_producers.may_contain(batch.get_producer_id())
           : log.last_expiry_time >= LogTime{kProducerLifetimeMs};
-  const bool is_new_producer = was_issued_after(batch.get_producer_epoch(), context_.group.topic) &&
+  // A coordinator assigns the epoch of a transactional producer, so it names no topic.
+  const bool is_new_producer = !batch.is_transactional() &&
+                               was_issued_after(batch.get_producer_epoch(), context_.group.topic) &&
                                get_undelete_offset() == Offset{0};
   const bool may_have_moved = !is_new_producer && context_.config.may_have_predecessor &&
                               context_.get_log_time() < kSuccessionEndTime;

@@ -122,6 +122,9 @@ Status TransactionHandler::execute_update(const TransactionUpdate& update) {
   if (context_.host.get_format_version() < kTransactionVersion)
     return update.position.is_open ? Status::kRetry : Status::kOk;
   const TransactionalProducer* known = find_producer(update.producer_id);
+  // After a restore of the coordinator, its batches would join the transaction that is open here.
+  if (known != nullptr && update.position.is_open && update.position < known->position)
+    return Status::kInvalidTransactionState;
   // The producer learns of the limit from the refusal of its first batch.
   if (known != nullptr ? update.position <= known->position : is_producer_limit_reached())
     return Status::kOk;

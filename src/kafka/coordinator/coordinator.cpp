@@ -430,7 +430,7 @@ class Coordinator final : public vsr::StateMachine {
   }
 
   void handle_query(const UpdateQuery& query, Requester& requester) {
-    offset_participant_.execute_update(query, [this](OffsetsCommitted commit) {
+    const auto publish_commit = [this](OffsetsCommitted commit) {
       absl::erase_if(commit.offsets, [&](const auto& entry) {
         return fence_.has_later_change(commit.group_id, entry.first, commit.origin.version);
       });
@@ -442,8 +442,9 @@ class Coordinator final : public vsr::StateMachine {
       record_proposed_offsets(commit.group_id, commit.offsets, commit.origin,
                               /*is_deletion=*/false);
       changes_.emplace_back(std::move(commit));
-    });
-    replies_.add_response(requester, TransactionResponse{});
+    };
+    replies_.add_response(
+        requester, TransactionResponse{offset_participant_.execute_update(query, publish_commit)});
   }
 
   void record_proposed_offsets(const std::string& group_id, const OffsetMap& offsets,

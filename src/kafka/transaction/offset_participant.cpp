@@ -67,10 +67,13 @@ void OffsetParticipant::store_commit(const TransactionalCommitQuery& query) {
   store_producer(query.producer.producer_id, std::move(producer));
 }
 
-void OffsetParticipant::execute_update(const partition::TransactionUpdate& update,
-                                       absl::FunctionRef<void(OffsetsCommitted)> publish_commit) {
+KafkaError OffsetParticipant::execute_update(
+    const partition::TransactionUpdate& update,
+    absl::FunctionRef<void(OffsetsCommitted)> publish_commit) {
   OffsetProducer producer = get_producer(update.producer_id);
-  if (update.position <= producer.position) return;
+  if (update.position.is_open && update.position < producer.position)
+    return kInvalidTransactionState;
+  if (update.position <= producer.position) return kNoError;
   if (const std::optional<partition::Decision> decision = producer.find_decision(update)) {
     // The offsets precede the end, so a primary that finds only them publishes them again.
     for (OffsetsCommitted& commit : std::exchange(producer.commits, {})) {
@@ -81,6 +84,7 @@ void OffsetParticipant::execute_update(const partition::TransactionUpdate& updat
   }
   producer.advance_position(update);
   store_producer(update.producer_id, std::move(producer));
+  return kNoError;
 }
 
 std::set<std::int64_t> OffsetParticipant::list_producer_ids(const std::string& group_id) const {

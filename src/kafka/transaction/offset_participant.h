@@ -23,9 +23,10 @@ class OffsetParticipant {
                                    std::size_t max_size) const;
   // query is admitted, and has its origin.
   void store_commit(const TransactionalCommitQuery& query);
-  // Passes each commit of a transaction that update commits to publish_commit.
-  void execute_update(const partition::TransactionUpdate& update,
-                      absl::FunctionRef<void(OffsetsCommitted)> publish_commit);
+  // Passes each commit of a transaction that update commits to publish_commit. Refuses to open a
+  // position that is below the producer's.
+  protocol::KafkaError execute_update(const partition::TransactionUpdate& update,
+                                      absl::FunctionRef<void(OffsetsCommitted)> publish_commit);
   // Returns the partitions whose offset a transaction can still set, with the proposed changes.
   // Deleting such an offset would tear that transaction.
   std::set<GroupId> list_pending_partitions(const std::string& group_id,

@@ -25,6 +25,10 @@ constexpr Duration kMaxHoldDuration = 2s;
 // A failover extends a timeout by at most this share, or kMinProgressIntervalMs.
 constexpr std::int64_t kProgressIntervalDivisor = 8;
 constexpr std::int64_t kMinProgressIntervalMs = 500;
+// Transaction numbers stay behind the wall clock at this rate, until kMaxClockMs, in the year 2109.
+constexpr std::uint64_t kNumbersPerMs = 1U << 20U;
+constexpr std::int64_t kMaxClockMs = std::int64_t{1} << 42U;
+constexpr int kMaxSkippedEpochCount = 32;
 
 // Ends the open transaction of record, and continues in next_epoch.
 void decide_transaction(TransactionRecord& record, bool is_commit, std::int16_t next_epoch) {
@@ -97,6 +101,13 @@ TransactionResponse TransactionCoordinator::check_producer(const ProducerQuery& 
   return {kConcurrentTransactions, record->fence.version};
 }
 
+std::int16_t TransactionCoordinator::choose_next_epoch(const TransactionRecord& record) const {
+  if (record.position.epoch >= kMaxClientEpoch) return INT16_MAX;
+  const int skipped_count = record.position.number < first_number_ ? skipped_epoch_count_ : 0;
+  return static_cast<std::int16_t>(
+      std::min<int>(record.position.epoch + 1 + skipped_count, kMaxClientEpoch));
+}
+
 // Changes nothing for the repetition of a query that has started the current epoch.
 TransactionResponse TransactionCoordinator::start_epoch(const InitQuery& query) {
   const Checksum checksum =
@@ -121,13 +132,12 @@ TransactionResponse TransactionCoordinator::start_epoch(const InitQuery& query) 
   if (needs_producer_id && !query.new_producer_id) return {kNeedsProducerId};
 
   TransactionRecord& record = activate_id(query.transactional_id).record;
-  const auto next_epoch =
-      static_cast<std::int16_t>(std::min<int>(record.position.epoch + 1, INT16_MAX));
+  const std::int16_t next_epoch = choose_next_epoch(record);
   if (record.position.is_open) decide_transaction(record, /*is_commit=*/false, next_epoch);
   if (needs_producer_id) record.producer_id = *query.new_producer_id;
   // A participant can have opened the last number for a registration that was not committed.
   record.position = {.epoch = needs_producer_id ? std::int16_t{0} : next_epoch,
-                     .number = record.position.number + 1};
+                     .number = std::max(record.position.number + 1, first_number_)};
   record.previous_producer = query.producer;
   record.init_checksum = checksum;
   record.fence.bind_sender(query.sender);
@@ -169,6 +179,7 @@ void TransactionCoordinator::handle_query(const AddParticipantsQuery& query, Req
     return refuse_participants(query, requester, kPolicyViolation);
 
   if (!std::exchange(record.position.is_open, true)) {
+    record.position.number = std::max(record.position.number, first_number_);
     active.start_time = owner_.clock.get_monotonic_time();
     record.start_time_ms = std::max(owner_.clock.get_wall_time().time_since_epoch(), 0ms).count();
     std::erase(record.committed_producers, query.producer);
@@ -179,7 +190,7 @@ void TransactionCoordinator::handle_query(const AddParticipantsQuery& query, Req
 
   const std::uint64_t id = ++registration_count_;
   registrations_[id] = {std::move(requester), query.participants.size() + 1};
-  // The participants need not wait for this entry, but for the decision on the predecessor.
+  // The participants need not wait for this entry, but for the one that has set the number.
   const TransactionRecord* applied = owner_.state.get_records().find_value(transactional_id);
   const bool is_parallel = applied != nullptr && applied->position.number == record.position.number;
   if (is_parallel) open_participants(query, record.position, id);
@@ -210,9 +221,15 @@ void TransactionCoordinator::open_participants(const AddParticipantsQuery& query
   const TransactionUpdate update =
       applied.make_update(query.transactional_id, query.producer.producer_id, position);
   for (const GroupId participant : query.participants) {
-    send_update(participant, update, [this, registration_id](bool has_succeeded) {
-      finish_registration_part(registration_id, has_succeeded);
-    });
+    send_update(participant, update,
+                [this, transactional_id = query.transactional_id, position,
+                 registration_id](KafkaError error) {
+                  const auto active = active_.find(transactional_id);
+                  if (error == kInvalidTransactionState && active != active_.end() &&
+                      active->second.record.position == position)
+                    active->second.outdated_position = position;
+                  finish_registration_part(registration_id, error == kNoError);
+                });
   }
 }
 
@@ -253,15 +270,16 @@ void TransactionCoordinator::handle_query(const AbortQuery& query, Requester& re
 }
 
 void TransactionCoordinator::fence_producer(const std::string& transactional_id,
-                                            std::string_view reason) {
+                                            std::string_view reason, bool ends_producer_id) {
   TransactionRecord& record = activate_id(transactional_id).record;
   log_info(
       "event=transaction_aborted transactional_id={:?} producer_id={} timeout_ms={} reason={:?}",
       transactional_id, record.producer_id, record.timeout_ms, reason);
   record.previous_producer = record.get_producer();
   record.init_checksum.reset();
-  decide_transaction(record, /*is_commit=*/false,
-                     static_cast<std::int16_t>(record.position.epoch + 1));
+  decide_transaction(
+      record, /*is_commit=*/false,
+      static_cast<std::int16_t>(ends_producer_id ? INT16_MAX : record.position.epoch + 1));
   store_record(transactional_id);
 }
 
@@ -375,12 +393,12 @@ void TransactionCoordinator::deliver_decisions(const std::string& transactional_
 
 void TransactionCoordinator::finish_delivery(const std::string& transactional_id,
                                              std::uint64_t number, GroupId participant,
-                                             bool has_succeeded) {
+                                             KafkaError error) {
   ActiveId& active = active_.at(transactional_id);
   std::map<GroupId, bool>& participants = active.deliveries.at(number);
   // The next tick sends it again.
   participants.at(participant) = false;
-  if (has_succeeded) participants.erase(participant);
+  if (error == kNoError) participants.erase(participant);
   if (participants.empty()) {
     active.deliveries.erase(number);
     std::erase_if(active.record.decisions, [number](const DecidedTransaction& decision) {
@@ -392,8 +410,8 @@ void TransactionCoordinator::finish_delivery(const std::string& transactional_id
 }
 
 void TransactionCoordinator::send_update(GroupId participant, const TransactionUpdate& update,
-                                         Function<void(bool)> on_done) {
-  if (owner_.get_topic_status(participant.topic) == TopicStatus::kRemoved) return on_done(true);
+                                         Function<void(KafkaError)> on_done) {
+  if (owner_.get_topic_status(participant.topic) == TopicStatus::kRemoved) return on_done(kNoError);
   const bool is_coordinator = participant.topic == kConsumerGroupTopic;
   vsr::Request request =
       is_coordinator
@@ -401,25 +419,32 @@ void TransactionCoordinator::send_update(GroupId participant, const TransactionU
                          .body = format::encode_value(CoordinatorRequest{{}, UpdateQuery{update}},
                                                       partition::kTransactionVersion)}
           : partition::make_request(partition::UpdateTransactionRequest{update});
-  const auto is_success = [is_coordinator](const vsr::Reply& reply) {
-    if (reply.outcome != vsr::Outcome::kCompleted) return false;
+  const auto parse_error = [is_coordinator](const vsr::Reply& reply) {
+    if (reply.outcome != vsr::Outcome::kCompleted) return kNotLeaderOrFollower;
     if (is_coordinator) {
       const auto response =
           format::decode_value<TransactionResponse>(reply.body, partition::kTransactionVersion);
-      return response && response->error == kNoError;
+      return response ? response->error : kNotLeaderOrFollower;
     }
     const auto body = partition::parse_reply<partition::UpdateTransactionReply>(reply);
-    return body && body->status == partition::Status::kOk;
+    return body ? KafkaError(static_cast<std::int16_t>(body->status)) : kNotLeaderOrFollower;
   };
-  owner_.router.submit_request(participant, std::move(request),
-                               lifetime_->guard_callback([is_success, on_done = std::move(on_done)](
-                                                             const vsr::Reply& reply) mutable {
-                                 on_done(is_success(reply));
-                               }));
+  owner_.router.submit_request(
+      participant, std::move(request),
+      lifetime_->guard_callback(
+          [parse_error, on_done = std::move(on_done)](const vsr::Reply& reply) mutable {
+            on_done(parse_error(reply));
+          }));
 }
 
 void TransactionCoordinator::start_leading() {
-  owner_.state.get_records().visit_values([this](const std::string& key, const auto& record) {
+  const std::uint64_t now_ms = std::clamp<std::int64_t>(
+      owner_.clock.get_wall_time().time_since_epoch() / 1ms, 0, kMaxClockMs);
+  first_number_ = now_ms * kNumbersPerMs;
+  // The time also serves as a value that differs between two histories, even if the clock is wrong.
+  skipped_epoch_count_ = 1 + static_cast<int>(now_ms % kMaxSkippedEpochCount);
+  owner_.state.get_records().visit_values([&](const std::string& key, const auto& record) {
+    first_number_ = std::max(first_number_, record.position.number + 1 + (now_ms % kNumbersPerMs));
     if (record.is_idle()) return;
     activate_id(key);
     deliver_decisions(key);
@@ -441,7 +466,11 @@ void TransactionCoordinator::check_id(const std::string& transactional_id, Activ
   const TransactionRecord& record = active.record;
   const std::int64_t elapsed_ms =
       record.position.is_open ? (owner_.clock.get_monotonic_time() - active.start_time) / 1ms : 0;
-  if (elapsed_ms > record.timeout_ms) {
+  if (active.outdated_position == record.position) {
+    // The participant's epoch is unknown, so only the last one is certain to end its transaction.
+    fence_producer(transactional_id, "a participant has a later transaction than the coordinator",
+                   /*ends_producer_id=*/true);
+  } else if (elapsed_ms > record.timeout_ms) {
     hit_probe<"kafka.transaction_timed_out">();
     fence_producer(transactional_id, "transaction.timeout.ms has passed");
   } else if (active.has_unproposed_completion ||

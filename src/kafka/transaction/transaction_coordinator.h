@@ -82,6 +82,8 @@ class TransactionCoordinator {
     std::size_t unapplied_count = 0;
     // record lacks a decision that the last proposal has.
     bool has_unproposed_completion = false;
+    // A participant has refused to open this position, because it has a later one.
+    std::optional<partition::TransactionPosition> outdated_position;
   };
 
   // Includes the proposed changes. Returns null for an unknown ID.
@@ -90,8 +92,11 @@ class TransactionCoordinator {
   void store_record(const std::string& transactional_id);
   TransactionResponse check_producer(const ProducerQuery& query) const;
   TransactionResponse start_epoch(const InitQuery& query);
-  // Aborts the open transaction, and ends the epoch.
-  void fence_producer(const std::string& transactional_id, std::string_view reason);
+  // Returns the epoch that follows the one of record.
+  std::int16_t choose_next_epoch(const TransactionRecord& record) const;
+  // Aborts the open transaction, and ends the epoch, or with ends_producer_id all later ones too.
+  void fence_producer(const std::string& transactional_id, std::string_view reason,
+                      bool ends_producer_id = false);
   // Sends response once the changes so far are applied, and the decisions in them delivered.
   void respond_after_decisions(const std::string& transactional_id, Requester& requester,
                                std::optional<TransactionResponse> response);
@@ -103,7 +108,7 @@ class TransactionCoordinator {
   // Sends the applied decisions to the participants that have no request in flight.
   void deliver_decisions(const std::string& transactional_id);
   void finish_delivery(const std::string& transactional_id, std::uint64_t number,
-                       GroupId participant, bool has_succeeded);
+                       GroupId participant, protocol::KafkaError error);
   // Returns kNoError unless participant is sealed or its topic is deleted.
   protocol::KafkaError check_participant(GroupId participant) const;
   // Whether queries wait for the delivery of decision. They do not wait for a participant that
@@ -111,13 +116,17 @@ class TransactionCoordinator {
   bool is_decision_awaited(const ActiveId& active, const DecidedTransaction& decision) const;
   void release_queries(ActiveId& active) const;
   void send_update(GroupId participant, const partition::TransactionUpdate& update,
-                   Function<void(bool)> on_done);
+                   Function<void(protocol::KafkaError)> on_done);
   void check_id(const std::string& transactional_id, ActiveId& active);
 
   const Dependencies owner_;
   std::map<std::string, ActiveId> active_;
   std::map<std::uint64_t, Registration> registrations_;
   std::uint64_t registration_count_ = 0;
+  // After a restore, participants know numbers and epochs that the records lack. This primary opens
+  // no number below first_number_, and skips epochs of each ID that is still below it.
+  std::uint64_t first_number_ = 0;
+  int skipped_epoch_count_ = 0;
   // Ends with each period of leading.
   std::optional<Lifetime> lifetime_{std::in_place};
 };
