@@ -24,6 +24,8 @@ using namespace protocol;
 // Longer than the default retention of records.
 constexpr std::uint32_t kOffsetRetentionHours = 35 * 24;
 constexpr std::size_t kMaxGroupCount = 20'000;
+// The transactional IDs and the pending offsets may each take this share of the maximum size.
+constexpr std::size_t kTransactionSizeDivisor = 4;
 // These bound the work of a tick. The remaining groups wait for the next one.
 constexpr std::size_t kMaxVisitedGroupCount = 64;
 constexpr std::size_t kMaxTimeoutCheckCount = 512;
@@ -61,8 +63,9 @@ class Coordinator final : public vsr::StateMachine {
         max_size_(max_size),
         fence_(clock, host, state_, groups_),
         transactions_({clock_, host, router, get_topic_status_, is_partition_sealed_,
-                       state_.get_transactions(), changes_, replies_}),
-        offset_participant_(state_, changes_, replies_) {}
+                       state_.get_transactions(), changes_, replies_,
+                       max_size / kTransactionSizeDivisor}),
+        offset_participant_(state_, changes_, replies_, max_size / kTransactionSizeDivisor) {}
 
   Result<> apply_entry(const format::Entry& entry) override {
     if (has_feature(entry.version, Feature::kMemberSyncState) &&
@@ -294,8 +297,21 @@ class Coordinator final : public vsr::StateMachine {
   KafkaError check_creation(const std::string& group_id) const {
     if (state_.find_group(group_id) != nullptr) return kNoError;
     if (host_.is_disk_full()) return kCoordinatorNotAvailable;
-    const std::size_t group_count = state_.get_group_count() - state_.get_deleted_copy_count();
+    const auto& committing_ids = state_.get_transactions().get_committing_ids();
+    std::size_t group_count = state_.get_group_count() - state_.get_deleted_copy_count();
+    if (group_count + committing_ids.size() < kMaxGroupCount || committing_ids.contains(group_id))
+      return kNoError;
+    // The commit of a transaction cannot be refused, so the groups that it would create count too.
+    for (auto next = committing_ids.begin();
+         next != committing_ids.end() && group_count < kMaxGroupCount; ++next)
+      group_count += state_.find_group(next->first) == nullptr;
     return group_count < kMaxGroupCount ? kNoError : kPolicyViolation;
+  }
+
+  // Pending offsets count, because their transactions can still store them.
+  bool exceeds_max_size(const OffsetsCommitted& commit) const {
+    const std::size_t pending_size = state_.get_transactions().get_offset_producers().get_size();
+    return state_.get_content_size() + pending_size >= max_size_ && state_.adds_content(commit);
   }
 
   void handle_query(const JoinQuery& query, Requester& requester) {
@@ -347,8 +363,7 @@ class Coordinator final : public vsr::StateMachine {
     if (format::get_encoded_size(query, version) > get_max_part_size()) {
       return kInvalidCommitOffsetSize;
     }
-    if (state_.get_content_size() >= max_size_ && state_.adds_content(query))
-      return kPolicyViolation;
+    if (exceeds_max_size(query)) return kPolicyViolation;
     if (query.generation >= 0 && state_.find_group(query.group_id) == nullptr)
       return kIllegalGeneration;
     KafkaError error = check_creation(query.group_id);
@@ -418,8 +433,7 @@ class Coordinator final : public vsr::StateMachine {
   }
 
   KafkaError admit_transactional_commit(const CommitQuery& query) {
-    if (state_.get_content_size() >= max_size_ && state_.adds_content(query))
-      return kPolicyViolation;
+    if (exceeds_max_size(query)) return kPolicyViolation;
     if (!list_deleted_topics(query.offsets).empty()) return kDeletedTopicId;
     if (state_.find_group(query.group_id) == nullptr)
       return query.generation < 0 ? check_creation(query.group_id) : kIllegalGeneration;

@@ -45,8 +45,13 @@ void OffsetParticipant::store_producer(std::int64_t producer_id, OffsetProducer 
   }));
 }
 
+bool OffsetParticipant::is_full() const {
+  return state_.get_transactions().get_offset_producers().get_size() >= max_state_size_;
+}
+
 TransactionResponse OffsetParticipant::admit_commit(const TransactionalCommitQuery& query,
                                                     std::size_t max_size) const {
+  if (is_full()) return {kPolicyViolation};
   OffsetProducer producer = get_producer(query.producer.producer_id);
   if (producer.transactional_id != query.transactional_id) return {kInvalidTransactionState};
   if (query.producer.epoch < producer.position.epoch) return {kInvalidProducerEpoch};
@@ -73,7 +78,9 @@ KafkaError OffsetParticipant::execute_update(
   OffsetProducer producer = get_producer(update.producer_id);
   if (update.position.is_open && update.position < producer.position)
     return kInvalidTransactionState;
-  if (update.position <= producer.position) return kNoError;
+  // A producer without a row learns of the limit from the refusal of its commit.
+  if (update.position <= producer.position || (producer.transactional_id.empty() && is_full()))
+    return kNoError;
   if (const std::optional<partition::Decision> decision = producer.find_decision(update)) {
     // The offsets precede the end, so a primary that finds only them publishes them again.
     for (OffsetsCommitted& commit : std::exchange(producer.commits, {})) {

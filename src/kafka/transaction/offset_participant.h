@@ -14,9 +14,10 @@ namespace vrlog::kafka {
 // until that transaction ends. It runs on the primary.
 class OffsetParticipant {
  public:
+  // Once the producers' rows have max_state_size bytes, it admits no commit and no new producer.
   OffsetParticipant(const CoordinatorState& state, std::list<CoordinatorChange>& changes,
-                    ReplyQueue& replies)
-      : state_(state), changes_(changes), replies_(replies) {}
+                    ReplyQueue& replies, std::size_t max_state_size)
+      : state_(state), changes_(changes), replies_(replies), max_state_size_(max_state_size) {}
 
   // max_size limits the encoded offsets of one transaction.
   TransactionResponse admit_commit(const TransactionalCommitQuery& query,
@@ -48,6 +49,7 @@ class OffsetParticipant {
     std::size_t unapplied_count = 0;
   };
 
+  bool is_full() const;
   // Includes each producer that has a commit for the group.
   std::set<std::int64_t> list_producer_ids(const std::string& group_id) const;
   // Includes the proposed changes. The result is valid until the next change.
@@ -59,6 +61,7 @@ class OffsetParticipant {
   const CoordinatorState& state_;
   std::list<CoordinatorChange>& changes_;
   ReplyQueue& replies_;
+  const std::size_t max_state_size_;
   std::map<std::int64_t, ProposedProducer> proposed_;
   // Ends with each period of leading.
   std::optional<Lifetime> lifetime_{std::in_place};

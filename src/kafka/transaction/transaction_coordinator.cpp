@@ -175,7 +175,8 @@ void TransactionCoordinator::handle_query(const AddParticipantsQuery& query, Req
     return respond_after_decisions(transactional_id, requester, std::nullopt);
   std::set<GroupId> participants = record.participants;
   participants.insert(query.participants.begin(), query.participants.end());
-  if (participants.size() > kMaxParticipantCount)
+  const bool is_full = owner_.state.get_records().get_size() >= owner_.max_size;
+  if (participants.size() > (is_full ? record.participants.size() : kMaxParticipantCount))
     return refuse_participants(query, requester, kPolicyViolation);
 
   if (!std::exchange(record.position.is_open, true)) {

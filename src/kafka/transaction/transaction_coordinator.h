@@ -35,6 +35,8 @@ class TransactionCoordinator {
     // The owner proposes these after each query and tick, and then calls replies.
     std::list<CoordinatorChange>& changes;
     ReplyQueue& replies;
+    // Once the records have this many bytes, no transaction can add a participant.
+    std::size_t max_size;
   };
 
   explicit TransactionCoordinator(const Dependencies& dependencies) : owner_(dependencies) {}
