@@ -290,7 +290,9 @@ void Shard::record_reset(const net::Disconnection& disconnection) {
 }
 
 void Shard::execute_request(replica::RoutedRequest& request, replica::ReplyAddress reply_address) {
-  if (replica::HostedReplica* replica = find_replica(request.group)) {
+  if (request.token == kRelayToken && !request.request.is_ordered) {
+    router_.submit_request(request.group, std::move(request.request), std::move(reply_address));
+  } else if (replica::HostedReplica* replica = find_replica(request.group)) {
     replica->handle_request(request, std::move(reply_address), pacer_);
   } else {
     reply_address.send_location({});

@@ -43,8 +43,8 @@ class ReplicatedTransaction : public testing::Test {
 
   // Uses one connection, as the fences require.
   template <typename Request>
-  typename Request::Response repeat_request(const Request& request, int node = 4) {
-    kafka::TestConnection connection = cluster.connect_to(node);
+  typename Request::Response repeat_request(const Request& request, std::optional<int> node = {}) {
+    kafka::TestConnection connection = cluster.connect_to(node.value_or(client_node));
     typename Request::Response response;
     const auto is_final = [&] {
       connection.send_request(request, Request::kApi.max_version);
@@ -107,6 +107,7 @@ class ReplicatedTransaction : public testing::Test {
   }
 
   FaultCluster cluster{make_options()};
+  int client_node = 4;
 
  private:
   protocol::TransactionRequest producer_;
@@ -184,6 +185,42 @@ TEST_F(ReplicatedTransaction, CoordinatorWithOlderMetadataAddsAGroup) {
   ASSERT_EQ(cluster.try_request(4, protocol::FindCoordinatorRequest{.key = "group"})->node_id, 4);
   repeat_request(make_add_offsets());
   repeat_request(make_end(true));
+}
+
+// Bug 4213. With one member, the relay has no replica of the partition.
+TEST_F(ReplicatedTransaction, UpdatesPassAFailedLinkBetweenTheTwoPrimaries) {
+  move_coordinators({2, 3, 4});
+  cluster.move_partition({4, 2, 3});
+  for (const std::size_t member_count : {3, 1}) {
+    cluster.call_admin(1, "topic.alter",
+                       {{"name", "events"}, {"replicas", member_count}, {"force", true}});
+    cluster.wait_until(
+        [&] {
+          return cluster.describe_partition(1).at("replicas").size() == member_count &&
+                 cluster.find_replica(4).at("role") == "primary";
+        },
+        "the new members");
+    cluster.wait_until_recovered();
+    client_node = 3;
+    const std::string value = std::to_string(member_count);
+    write_record("first", value);
+    cluster.cut_links({2}, {4});
+    const MonotonicTime start_time = cluster.get_client_loop().get_monotonic_time();
+    repeat_request(make_end(true));
+    for (int index = 0; index < 20; ++index) {
+      write_record("second", index % 2 == 0 ? value : "aborted");
+      repeat_request(make_end(index % 2 == 0));
+    }
+    write_record("third", value);
+    repeat_request(make_end(true));
+    // Only the first update waits for the direct reply.
+    EXPECT_LT(cluster.get_client_loop().get_monotonic_time() - start_time, 5s);
+    EXPECT_EQ(read_compacted_values(3), Values(3, value));
+    EXPECT_EQ(cluster.find_coordinator(), 2);
+    EXPECT_EQ(cluster.find_replica(4).at("role"), "primary");
+    cluster.heal_links();
+    cluster.wait_until_recovered();
+  }
 }
 
 }  // namespace

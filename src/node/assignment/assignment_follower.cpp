@@ -32,7 +32,7 @@ AssignmentFollower::AssignmentFollower(const Dependencies& dependencies, const R
     : dependencies_(dependencies),
       founding_proof_(resources.founding_proof),
       saved_proofs_(recovered),
-      coordinator_type_(resources.loop, dependencies.router,
+      coordinator_type_(resources.loop, dependencies.router.get_relaying_router(),
                         std::bind_front(&AssignmentFollower::get_topic_status, this),
                         [this](GroupId group) {
                           const control::Assignment* assignment =

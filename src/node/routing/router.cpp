@@ -32,6 +32,7 @@ void Router::remove_routes(Function<bool(GroupId)> is_deleted) {
     const auto current = next++;
     if (!is_deleted(current->second.get_group())) continue;
     routes_by_group_.erase(current->second.get_group());
+    relaying_router_.forget_group(current->second.get_group());
     removed.insert(routes_.extract(current));
   }
   for (auto& [id, route] : removed) route.fail_requests();
@@ -48,6 +49,7 @@ void Router::handle_replies(std::vector<replica::RoutedReply>& replies) {
       route->second.handle_reply(reply);
     } else {
       liveness_checker_.handle_reply(reply.id);
+      relaying_router_.handle_reply(reply);
     }
   }
 }

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "node/routing/liveness_checker.h"
+#include "node/routing/relaying_router.h"
 #include "node/routing/route.h"
 
 namespace vrlog::node {
@@ -34,6 +35,7 @@ class Router final : public vsr::RequestRouter {
   void handle_disconnection(const net::Disconnection& disconnection);
 
   LivenessChecker& get_liveness_checker() { return liveness_checker_; }
+  vsr::RequestRouter& get_relaying_router() { return relaying_router_; }
   const RouterStatistics& get_statistics() const { return context_.statistics; }
 
  private:
@@ -43,6 +45,7 @@ class Router final : public vsr::RequestRouter {
   LivenessChecker liveness_checker_{context_.loop, context_.exchange};
   InterruptionMonitor interruptions_{context_.loop, liveness_checker_,
                                      context_.options.replica.failure_timeout};
+  RelayingRouter relaying_router_{context_, *this};
   // By the high bits of a request ID. They are never reused, because a reply can outlive its route.
   std::map<std::uint64_t, Route> routes_;
   std::uint64_t next_route_id_ = 0;

@@ -1,4 +1,5 @@
 // Bug 1223: a coordinator resumes from an older record, while its participants are intact.
+#include "partition/initial_epoch.h"
 #include "transaction_fixture.h"
 
 namespace vrlog::kafka {
@@ -107,6 +108,19 @@ TEST_F(RestoredCoordinator, ClockThatWentBackJoinsNoTransactions) {
   restore_record();
   commit_value("new");
   EXPECT_EQ(read_committed(0), Values{"new"});
+}
+
+// Skipped epochs make such an epoch common.
+TEST_F(Transactions, ProducerWithAHighEpochResumesInARecreatedTopic) {
+  router.change_transaction(kTransactionalId, [this](TransactionRecord& record) {
+    record.position.epoch = session.producer_epoch = partition::make_initial_epoch(kFirstUserTopic);
+  });
+  dynamic_cast<partition::Partition&>(router.get_machine(get_partition(0)))
+      .set_config({.may_have_predecessor = true});
+  session.sequences[0] = 100;
+  EXPECT_NE(producer.write_record(0, "a"), kNoError);
+  world.run_for(300ms);
+  EXPECT_EQ(successor.write_record(0, "a"), kNoError);
 }
 
 TEST_F(RestoredCoordinator, LateRegistrationOfAnEndedTransactionFencesNobody) {
