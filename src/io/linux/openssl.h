@@ -15,6 +15,8 @@ struct OpenSslDeleter {
   void operator()(EVP_CIPHER_CTX* context) const;
 };
 
+using TrustStore = std::shared_ptr<X509_STORE>;
+
 template <typename Object>
 using OpenSslPointer = std::unique_ptr<Object, OpenSslDeleter>;
 

@@ -64,11 +64,10 @@ Result<Revocations> read_revocations(const std::string& ca_file) {
   return revocations;
 }
 
-void enforce_revocations(SSL_CTX& context, Revocations revocations) {
+void enforce_revocations(X509_STORE& store, Revocations revocations) {
   if (revocations.empty()) return;
-  X509_STORE* store = SSL_CTX_get_cert_store(&context);
-  CHECK(X509_STORE_set_ex_data(store, get_store_index(), new Revocations(std::move(revocations))));
-  X509_STORE_set_verify_cb(store, check_certificate);
+  CHECK(X509_STORE_set_ex_data(&store, get_store_index(), new Revocations(std::move(revocations))));
+  X509_STORE_set_verify_cb(&store, check_certificate);
 }
 
 }  // namespace vrlog::io

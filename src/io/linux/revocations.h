@@ -26,7 +26,7 @@ std::string encode_public_key(const X509& certificate);
 // Returns kInvalidArgument if the file at ca_file cannot be read, or has a damaged block.
 Result<std::vector<Revocation>> read_revocations(const std::string& ca_file);
 
-// Makes every verification with context fail for a chain that has one of the keys.
-void enforce_revocations(SSL_CTX& context, std::vector<Revocation> revocations);
+// Makes every verification with store fail for a chain that has one of the keys.
+void enforce_revocations(X509_STORE& store, std::vector<Revocation> revocations);
 
 }  // namespace vrlog::io

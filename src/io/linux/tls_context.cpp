@@ -15,17 +15,28 @@ Result<> check_loaded(int status, std::string_view role, const std::string& path
                     take_openssl_error());
 }
 
+std::vector<X509*> list_authorities(const X509_STORE& store) {
+  std::vector<X509*> authorities;
+  const auto* objects = X509_STORE_get0_objects(&store);
+  for (int index = 0; index < sk_X509_OBJECT_num(objects); ++index) {
+    if (X509* certificate = X509_OBJECT_get0_X509(sk_X509_OBJECT_value(objects, index)))
+      authorities.push_back(certificate);
+  }
+  return authorities;
+}
+
 // OpenSSL parses a certificate's extensions at first use, and publishes them with atomics that
 // ThreadSanitizer cannot see. Parsing them now leaves concurrent handshakes nothing to write.
-void parse_extensions(SSL_CTX& context) {
-  const auto parse_certificate = [](X509* certificate) {
-    if (certificate != nullptr) X509_check_purpose(certificate, /*id=*/-1, /*ca=*/0);
-  };
-  parse_certificate(SSL_CTX_get0_certificate(&context));
-  const auto* objects = X509_STORE_get0_objects(SSL_CTX_get_cert_store(&context));
-  for (int index = 0; index < sk_X509_OBJECT_num(objects); ++index) {
-    parse_certificate(X509_OBJECT_get0_X509(sk_X509_OBJECT_value(objects, index)));
-  }
+void parse_extensions(X509* certificate) {
+  if (certificate != nullptr) X509_check_purpose(certificate, /*id=*/-1, /*ca=*/0);
+}
+
+// It precedes any use of store by a handshake. list_authorities takes no lock, so no later lookup
+// may sort the store.
+void complete_store(X509_STORE& store, const std::vector<Revocation>& revocations) {
+  sk_X509_OBJECT_sort(X509_STORE_get0_objects(&store));
+  std::ranges::for_each(list_authorities(store), parse_extensions);
+  enforce_revocations(store, revocations);
 }
 
 // For a certificate without a chain, libssl would build and verify one in every handshake.
@@ -43,15 +54,17 @@ std::time_t get_expiry_time(const X509* certificate) {
   return timegm(&time);
 }
 
-Result<CertificateExpiry> verify_for_purpose(SSL_CTX* context, int purpose) {
+Result<CertificateExpiry> verify_for_purpose(SSL_CTX* context, X509_STORE& store, int purpose,
+                                             unsigned long flags = 0) {
   const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> owner(X509_STORE_CTX_new(),
                                                                               X509_STORE_CTX_free);
   X509_STORE_CTX* verifier = owner.get();
   X509* certificate = SSL_CTX_get0_certificate(context);
   STACK_OF(X509)* intermediates = nullptr;
   SSL_CTX_get0_chain_certs(context, static_cast<void*>(&intermediates));
-  CHECK(X509_STORE_CTX_init(verifier, SSL_CTX_get_cert_store(context), certificate, intermediates));
+  CHECK(X509_STORE_CTX_init(verifier, &store, certificate, intermediates));
   X509_STORE_CTX_set_purpose(verifier, purpose);
+  X509_STORE_CTX_set_flags(verifier, flags);
   if (X509_verify_cert(verifier) != 1) {
     const X509* invalid = X509_STORE_CTX_get_current_cert(verifier);
     const bool is_early = X509_STORE_CTX_get_error(verifier) == X509_V_ERR_CERT_NOT_YET_VALID;
@@ -96,8 +109,10 @@ Result<std::shared_ptr<TlsContext>> TlsContext::load_context(const TlsFiles& fil
     TRY(check_loaded(SSL_CTX_check_private_key(context), "key", files.key_file));
     build_missing_chain(*context);
   }
-  parse_extensions(*context);
-  enforce_revocations(*context, result->revocations_);
+  parse_extensions(SSL_CTX_get0_certificate(context));
+  X509_STORE_up_ref(SSL_CTX_get_cert_store(context));
+  result->store_.reset(SSL_CTX_get_cert_store(context), X509_STORE_free);
+  complete_store(*result->store_, result->revocations_);
   result->verification_ = verification;
   result->context_ = std::move(owner);
   return result;
@@ -106,24 +121,63 @@ Result<std::shared_ptr<TlsContext>> TlsContext::load_context(const TlsFiles& fil
 void TlsContext::adopt_certificates(TlsContext& source) {
   const std::lock_guard lock(mutex_);
   context_ = std::move(source.context_);
-  for (const Revocation& revocation : source.revocations_) {
-    if (std::ranges::count(revocations_, revocation) == 0)
-      revoked_names_.push_back(revocation.common_name);
+  replace_trust(std::move(source.store_), std::move(source.revocations_));
+}
+
+Result<> TlsContext::adopt_ca_file(const std::string& ca_file) {
+  std::vector<Revocation> revocations = TRY(read_revocations(ca_file));
+  const OpenSslPointer<SSL> connection = create_connection();
+  TrustStore store(X509_STORE_new(), X509_STORE_free);
+  Result<> result =
+      check_loaded(X509_STORE_load_file(store.get(), ca_file.c_str()), "CA file", ca_file);
+  if (result && !verify_for_purpose(SSL_get_SSL_CTX(connection.get()), *store,
+                                    X509_PURPOSE_SSL_SERVER, X509_V_FLAG_NO_CHECK_TIME)) {
+    result = make_error(ErrorCode::kInvalidArgument,
+                        "no authority of {} has issued the served certificate", ca_file);
   }
-  revocations_ = std::move(source.revocations_);
-  revoked_name_count_ = revoked_names_.size();
+  const std::lock_guard lock(mutex_);
+  if (!result) {
+    store.reset(X509_STORE_new(), X509_STORE_free);
+    for (X509* authority : list_authorities(*store_)) X509_STORE_add_cert(store.get(), authority);
+  }
+  for (const Revocation& revocation : revocations_) {
+    if (std::ranges::count(revocations, revocation) == 0) revocations.push_back(revocation);
+  }
+  complete_store(*store, revocations);
+  replace_trust(std::move(store), std::move(revocations));
+  return result;
+}
+
+void TlsContext::replace_trust(TrustStore store, std::vector<Revocation> revocations) {
+  for (const Revocation& revocation : revocations) {
+    if (std::ranges::count(revocations_, revocation) == 0)
+      withdrawn_keys_.push_back(revocation.public_key);
+  }
+  const auto get_key = [](const X509* authority) { return encode_public_key(*authority); };
+  const std::vector<X509*> authorities = list_authorities(*store);
+  for (const X509* authority : list_authorities(*store_)) {
+    if (std::ranges::count(authorities, get_key(authority), get_key) == 0)
+      withdrawn_keys_.push_back(get_key(authority));
+  }
+  store_ = std::move(store);
+  revocations_ = std::move(revocations);
+  withdrawn_key_count_ = withdrawn_keys_.size();
+}
+
+TrustStore TlsContext::get_trust_store() const {
+  const std::lock_guard lock(mutex_);
+  return store_;
 }
 
 TlsSession::RevocationCheck TlsContext::make_revocation_check() const {
   if (verification_ != TlsVerification::kMutual) return {};
-  return [context = shared_from_this(),
-          checked_count = revoked_name_count_.load()](const std::string& name) mutable {
-    if (checked_count == context->revoked_name_count_) return false;
+  return [context = shared_from_this(), checked_count = withdrawn_key_count_.load()](
+             const std::vector<std::string>& chain_keys) mutable {
+    if (checked_count == context->withdrawn_key_count_) return false;
     const std::lock_guard lock(context->mutex_);
-    const std::vector<std::string>& names = context->revoked_names_;
-    const std::span new_names =
-        std::span(names).subspan(std::exchange(checked_count, names.size()));
-    return std::ranges::count(new_names, name) > 0;
+    const std::vector<std::string>& keys = context->withdrawn_keys_;
+    const std::span new_keys = std::span(keys).subspan(std::exchange(checked_count, keys.size()));
+    return std::ranges::find_first_of(new_keys, chain_keys) != new_keys.end();
   };
 }
 
@@ -142,14 +196,16 @@ bool TlsContext::is_valid_for_host(const std::string& host) const {
 Result<CertificateExpiry> TlsContext::verify_chain() const {
   // The connection keeps the context alive, so no shard waits for mutex_ during the verification.
   const OpenSslPointer<SSL> connection = create_connection();
-  TRY(verify_for_purpose(SSL_get_SSL_CTX(connection.get()), X509_PURPOSE_SSL_CLIENT));
-  return verify_for_purpose(SSL_get_SSL_CTX(connection.get()), X509_PURPOSE_SSL_SERVER);
+  const TrustStore store = get_trust_store();
+  TRY(verify_for_purpose(SSL_get_SSL_CTX(connection.get()), *store, X509_PURPOSE_SSL_CLIENT));
+  return verify_for_purpose(SSL_get_SSL_CTX(connection.get()), *store, X509_PURPOSE_SSL_SERVER);
 }
 
 OpenSslPointer<SSL> TlsContext::create_connection() const {
   const std::lock_guard lock(mutex_);
   OpenSslPointer<SSL> connection(SSL_new(context_.get()));
   CHECK(connection, "{}", take_openssl_error());
+  SSL_set1_verify_cert_store(connection.get(), store_.get());
   return connection;
 }
 

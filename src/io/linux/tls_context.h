@@ -38,8 +38,14 @@ class TlsContext : public std::enable_shared_from_this<TlsContext> {
                                                           TlsVerification verification);
 
   // Later connections use the certificates of source, which no other thread may use. A
-  // connection whose certificate name has a new revocation ends with its next input.
+  // connection whose chain has a newly revoked key or a removed authority ends with its next input.
   void adopt_certificates(TlsContext& source);
+  // The same for ca_file alone, while the local certificate stays. It only adds revocations. It
+  // keeps the authorities, and returns an error, unless one of the file's has issued that
+  // certificate: the file may be another cluster's.
+  Result<> adopt_ca_file(const std::string& ca_file);
+  // The authorities and revocations in force. Nothing changes it.
+  TrustStore get_trust_store() const;
 
   // These require a local certificate.
   // Its common name.
@@ -55,17 +61,20 @@ class TlsContext : public std::enable_shared_from_this<TlsContext> {
 
  private:
   OpenSslPointer<SSL> create_connection() const;
-  // The result tells whether a name has been revoked since this call.
+  // Requires mutex_.
+  void replace_trust(TrustStore store, std::vector<Revocation> revocations);
+  // The result tells whether a key has been withdrawn since this call.
   TlsSession::RevocationCheck make_revocation_check() const;
 
   TlsVerification verification_ = TlsVerification::kMutual;
   mutable std::mutex mutex_;
   OpenSslPointer<SSL_CTX> context_;
-  // Those of context_.
+  TrustStore store_;
+  // Those of store_.
   std::vector<Revocation> revocations_;
-  // The names of the revocations that adopt_certificates has added, in that order.
-  std::vector<std::string> revoked_names_;
-  std::atomic<std::size_t> revoked_name_count_ = 0;
+  // The keys that replace_trust has revoked or has removed as authorities, in that order.
+  std::vector<std::string> withdrawn_keys_;
+  std::atomic<std::size_t> withdrawn_key_count_ = 0;
 };
 
 }  // namespace vrlog::io

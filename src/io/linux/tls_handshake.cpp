@@ -3,6 +3,8 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
+#include "io/linux/revocations.h"
+
 namespace vrlog::io {
 namespace {
 
@@ -85,6 +87,9 @@ Result<std::optional<TlsState>> TlsHandshake::take_progress(BufferBuilder& outpu
   if (const X509* certificate = SSL_get0_peer_certificate(connection)) {
     state_.certificate_name = get_common_name(*certificate);
   }
+  const STACK_OF(X509)* chain = SSL_get0_verified_chain(connection);
+  for (int index = 0; index < sk_X509_num(chain); ++index)
+    state_.chain_keys.push_back(encode_public_key(*sk_X509_value(chain, index)));
   if (const unsigned mode = SSL_SESSION_get_max_fragment_length(SSL_get_session(connection));
       mode >= TLSEXT_max_fragment_length_512 && mode <= TLSEXT_max_fragment_length_4096) {
     state_.max_content_size = 256U << mode;

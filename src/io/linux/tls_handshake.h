@@ -2,6 +2,7 @@
 
 #include <mutex>
 #include <optional>
+#include <vector>
 
 #include "base/function.h"
 #include "io/linux/tls_record_cipher.h"
@@ -18,6 +19,8 @@ struct TlsState {
   Buffer partial_record;
   Buffer partial_message;
   std::optional<std::string> certificate_name;
+  // The keys of the other side's verified chain. No session that has any passes to a successor.
+  std::vector<std::string> chain_keys;
 
   static void visit_fields(auto& self, auto& field) {
     field("cipher_suite", self.cipher_suite);

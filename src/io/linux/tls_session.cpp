@@ -52,9 +52,10 @@ TlsSession::TlsSession(TlsHandshake::ConnectionFactory create_connection, bool i
 
 Result<> TlsSession::decrypt_input(Bytes input, BufferBuilder& plaintext) {
   key_update_count_ = 0;
-  if (status_ && certificate_name_ && is_revoked_ && is_revoked_(*certificate_name_)) {
-    status_ = make_error(ErrorCode::kPermissionDenied, "a certificate of {:?} was revoked",
-                         *certificate_name_);
+  if (status_ && certificate_name_ && is_revoked_ && is_revoked_(chain_keys_)) {
+    status_ =
+        make_error(ErrorCode::kPermissionDenied,
+                   "a certificate of {:?} was revoked, or its CA was removed", *certificate_name_);
   }
   if (status_) {
     status_ =
@@ -101,6 +102,7 @@ Result<> TlsSession::establish_session(const TlsState& state) {
   partial_record_.append(state.partial_record);
   partial_message_.append(state.partial_message);
   certificate_name_ = state.certificate_name;
+  if (is_revoked_) chain_keys_ = state.chain_keys;
   return {};
 }
 

@@ -10,7 +10,7 @@ namespace vrlog::io {
 // export a live connection, and a RecordCipher can (journal/design/tls-takeover.md).
 class TlsSession {
  public:
-  using RevocationCheck = Function<bool(const std::string& certificate_name)>;
+  using RevocationCheck = Function<bool(const std::vector<std::string>& chain_keys)>;
 
   static Result<std::unique_ptr<TlsSession>> import_session(const TlsState& state);
   // Consumes the session, so that no nonce is used twice. Requires can_export.
@@ -71,6 +71,7 @@ class TlsSession {
   BufferBuilder partial_record_;
   BufferBuilder partial_message_;
   std::optional<std::string> certificate_name_;
+  std::vector<std::string> chain_keys_;
   RevocationCheck is_revoked_;
   bool should_update_key_ = false;
   bool should_close_ = false;

@@ -96,6 +96,10 @@ class HttpAdminServer final : public AdminServer {
     expiry_ = expiry;
   }
 
+  void set_trust_store(io::TrustStore store) override {
+    server_->set_trust_store(std::move(store));
+  }
+
   int get_listening_descriptor() const override { return server_->get_listening_descriptor(); }
   void stop_accepting() override { server_->stop_accepting(); }
 

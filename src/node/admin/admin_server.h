@@ -25,6 +25,8 @@ class AdminServer {
   virtual void attach_node(Node& node, io::EventLoop& first_loop) = 0;
   // Serves the current TLS files, which the caller has verified, to later connections.
   virtual void reload_certificates(const io::CertificateExpiry& expiry) = 0;
+  // Verifies later clients against store, until the next reload_certificates.
+  virtual void set_trust_store(io::TrustStore store) = 0;
 
   // For a successor process. It stays open until stop_accepting.
   virtual int get_listening_descriptor() const = 0;

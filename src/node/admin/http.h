@@ -58,6 +58,8 @@ class HttpServer {
   virtual void stop_accepting() = 0;
   // Reads the TLS files again, for later connections. A failure keeps the previous certificates.
   virtual void reload_certificates() = 0;
+  // Replaces only the authorities and revocations.
+  virtual void set_trust_store(io::TrustStore store) = 0;
 };
 
 // Blocks until the response arrives. kUnavailable means that the request was not sent; after kIo or

@@ -140,6 +140,12 @@ class BeastServer final : public HttpServer {
     }
   }
 
+  void set_trust_store(io::TrustStore store) override {
+    asio::post(*context_, [this, store = std::move(store)] {
+      SSL_CTX_set1_cert_store(tls_context_->native_handle(), store.get());
+    });
+  }
+
   void stop_accepting() override {
     // release() removes the descriptor from epoll, which close() leaves to the kernel; the kernel
     // would keep it there while a successor holds a duplicate.

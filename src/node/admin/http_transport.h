@@ -47,7 +47,8 @@ inline Result<std::shared_ptr<asio::ssl::context>> load_http_tls_context(
         ErrorCode::kRefused, "cannot load the TLS file {:?}: {}", path,
         access(path.c_str(), R_OK) != 0 ? std::strerror(errno) : error.code().message());
   }
-  io::enforce_revocations(*context->native_handle(), TRY(io::read_revocations(files.ca_file)));
+  io::enforce_revocations(*SSL_CTX_get_cert_store(context->native_handle()),
+                          TRY(io::read_revocations(files.ca_file)));
   return context;
 }
 

@@ -78,11 +78,14 @@ bool CertificateMonitor::reload_certificates(const io::LoopOptions& served, bool
     served.peer_tls->adopt_certificates(*result->peer_tls);
     refusal_reason_.clear();
     log_info("event=certificates_reloaded");
-  } else if (refusal_reason_ != result.error().message) {
-    refusal_reason_ = result.error().message;
-    log_warning("event=certificates_not_reloaded reason={:?}", refusal_reason_);
+    return true;
   }
-  return result.has_value();
+  std::string reason = result.error().message;
+  if (const Result<> adopted = served.peer_tls->adopt_ca_file(config_.tls_ca_file); !adopted)
+    reason += "; the previous authorities stay trusted: " + adopted.error().message;
+  if (std::exchange(refusal_reason_, reason) != reason)
+    log_warning("event=certificates_not_reloaded reason={:?}", reason);
+  return true;
 }
 
 void CertificateMonitor::record_problems(const io::LoopOptions& served) const {

@@ -19,8 +19,10 @@ class CertificateMonitor {
   explicit CertificateMonitor(const NodeConfig& config) : config_(config) {}
 
   // Reloads the contexts of served if the files have changed or were refused, or if is_forced.
-  // Returns whether it did.
+  // Returns whether it tried. Beside an unacceptable certificate or key, it reloads the CA file.
   bool reload_certificates(const io::LoopOptions& served, bool is_forced);
+
+  bool has_refused_files() const { return !refusal_reason_.empty(); }
 
   // Records a process problem while the served certificate or its replacement is unacceptable.
   void record_problems(const io::LoopOptions& served) const;

@@ -195,8 +195,10 @@ void NodeRuntime::attach_admin_server() {
 
 void NodeRuntime::publish_certificates() {
   if (!config_.has_tls()) return;
-  if (const auto expiry = loop_options_.peer_tls->verify_chain())
+  const auto expiry = loop_options_.peer_tls->verify_chain();
+  if (expiry && !certificate_monitor_.has_refused_files())
     admin_server_->reload_certificates(*expiry);
+  admin_server_->set_trust_store(loop_options_.peer_tls->get_trust_store());
 }
 
 void NodeRuntime::reload_certificates(bool is_forced) {
