@@ -4,7 +4,7 @@
 #include "kafka/handlers/current_metadata.h"
 #include "kafka/handlers/handlers.h"
 #include "kafka/handlers/user_changes.h"
-#include "kafka/security/acl_mapping.h"
+#include "kafka/security/acl_refusals.h"
 
 namespace vrlog::kafka {
 namespace {
@@ -103,21 +103,15 @@ class GrantChanges : public std::enable_shared_from_this<GrantChanges> {
   std::map<std::string, KafkaError> reduction_errors_;
 };
 
-struct AclTable {
-  std::set<Acl> acls;
-  // The grants that provide each of acls.
-  std::multimap<Acl, Grant> grants;
-
-  void add_user(const Backend& backend, const std::string& user_name) {
-    const Account account = backend.find_account(user_name).value_or(Account{});
-    for (const Grant& grant : account.grants) {
-      for (const Acl& acl : list_equivalent_acls(user_name, grant)) {
-        acls.insert(acl);
-        grants.emplace(acl, grant);
-      }
+void load_user(const Backend& backend, const std::string& user_name, AclTable& table) {
+  const Account account = backend.find_account(user_name).value_or(Account{});
+  for (const Grant& grant : account.grants) {
+    for (const Acl& acl : list_equivalent_acls(user_name, grant)) {
+      table.acls.insert(acl);
+      table.grants.emplace(acl, grant);
     }
   }
-};
+}
 
 // Loads the users that filters can match.
 AclTable load_acls(const Backend& backend, const std::vector<AclFilter>& filters) {
@@ -128,7 +122,7 @@ AclTable load_acls(const Backend& backend, const std::vector<AclFilter>& filters
     // No principal denotes only the user with this name.
     if (name == "*") continue;
     if (principals.contains(std::nullopt) || principals.contains(make_principal(name)))
-      table.add_user(backend, name);
+      load_user(backend, name, table);
   }
   return table;
 }
@@ -158,7 +152,7 @@ std::vector<AclFilterResult> match_filters(const std::vector<AclFilter>& filters
     results.push_back({check_filter(filter)});
     if (results.back().error != kNoError) continue;
     for (const Acl& acl : acls) {
-      if (matches_filter(filter, acl, acls)) results.back().acls.push_back({{}, acl});
+      if (matches_filter(filter, acl)) results.back().acls.push_back({{}, acl});
     }
     match_count += results.back().acls.size();
     if (match_count <= kMaxMatchCount) continue;
@@ -170,23 +164,13 @@ std::vector<AclFilterResult> match_filters(const std::vector<AclFilter>& filters
   return results;
 }
 
-// Revokes the grants that provide result.acl, unless one also provides an ACL that is to remain.
-void plan_deletion(const AclTable& table, const std::set<Acl>& deleted_acls, DeletedAcl& result,
-                   GrantChanges& changes) {
-  const std::string user_name = get_user_name(result.acl.principal);
-  const auto [first, last] = table.grants.equal_range(result.acl);
-  for (auto entry = first; entry != last; ++entry) {
-    std::vector<Acl> remaining_acls = list_equivalent_acls(user_name, entry->second);
-    std::erase_if(remaining_acls, [&](const Acl& acl) { return deleted_acls.contains(acl); });
-    if (remaining_acls.empty()) continue;
-    result.error = kInvalidRequest;
-    result.error_message = fmt::format("vrlog revokes {} only together with {}",
-                                       describe_acls({result.acl}), describe_acls(remaining_acls));
-    changes.record_failure(result.acl.principal, entry->second.is_denied, result.error);
-    return;
-  }
+void plan_deletion(const AclTable& table, DeletedAcl& result, GrantChanges& changes) {
+  const Acl& acl = result.acl;
+  if (result.error != kNoError)
+    return changes.record_failure(acl.principal, acl.permission == kAclDeny, result.error);
+  const auto [first, last] = table.grants.equal_range(acl);
   for (auto entry = first; entry != last; ++entry)
-    changes.add_change(user_name, entry->second, result);
+    changes.add_change(get_user_name(acl.principal), entry->second, result);
 }
 
 // Skips a grant that the user has, because repeating it could undo a concurrent revocation.
@@ -199,14 +183,13 @@ void plan_grants(const Backend& backend, const std::string& user_name,
   }
 }
 
-// Returns the requested ACLs, and those that their users have already.
-std::set<Acl> collect_allowed_acls(const Backend& backend, const std::vector<Acl>& requested_acls) {
+// Returns the ACLs that the users of requested_acls have already.
+std::set<Acl> load_stored_acls(const Backend& backend, const std::vector<Acl>& requested_acls) {
   AclTable table;
   std::set<std::string> user_names;
   for (const Acl& acl : requested_acls) {
     const Result<std::string> user_name = parse_acl_user(acl);
-    if (user_name && user_names.insert(*user_name).second) table.add_user(backend, *user_name);
-    for (Acl& part : expand_acl(acl)) table.acls.insert(std::move(part));
+    if (user_name && user_names.insert(*user_name).second) load_user(backend, *user_name, table);
   }
   return std::move(table.acls);
 }
@@ -221,7 +204,9 @@ void handle_request(const CallPointer& call, const DescribeAclsRequest& request)
     return std::tie(value.resource_type, value.resource_name, value.pattern_type);
   };
   for (const Acl& acl : table.acls) {
-    if (!matches_filter(request, acl, table.acls)) continue;
+    if (!matches_filter(request, acl) ||
+        (request.operation == kAclAll && !has_all_parts(acl, table.acls)))
+      continue;
     if (response.results.empty() || get_resource(response.results.back()) != get_resource(acl))
       response.results.push_back({acl.resource_type, acl.resource_name, acl.pattern_type});
     response.results.back().entries.push_back(
@@ -236,10 +221,18 @@ void handle_request(const CallPointer& call, const CreateAclsRequest& request) {
       check_user_changes(*call, CreateAclsRequest::kApi.name, request.acls.size());
   response->results.assign(request.acls.size(), refusal);
   if (refusal.error != kNoError) return call->send_response<CreateAclsRequest>(*response);
-  const std::set<Acl> allowed_acls = collect_allowed_acls(call->context.backend, request.acls);
+  const std::set<Acl> stored_acls = load_stored_acls(call->context.backend, request.acls);
+  std::set<Acl> requested_acls;
+  for (const Acl& acl : request.acls)
+    std::ranges::move(expand_acl(acl), std::inserter(requested_acls, requested_acls.end()));
+  std::set<Acl> allowed_acls = stored_acls;
+  allowed_acls.insert(requested_acls.begin(), requested_acls.end());
   const auto changes = std::make_shared<GrantChanges>(UserChange::Kind::kGrant);
   for (auto result = response->results.begin(); const Acl& acl : request.acls) {
-    if (const auto grants = select_grants(acl, allowed_acls)) {
+    const auto grants = check_denial_overlap(acl, stored_acls, requested_acls).and_then([&] {
+      return select_grants(acl, allowed_acls);
+    });
+    if (grants) {
       plan_grants(call->context.backend, get_user_name(acl.principal), *grants, *result, *changes);
     } else {
       *result = {kInvalidRequest, grants.error().message};
@@ -260,13 +253,10 @@ void handle_request(const CallPointer& call, const DeleteAclsRequest& request) {
   }
   const AclTable table = load_acls(call->context.backend, request.filters);
   response->results = match_filters(request.filters, table.acls);
-  std::set<Acl> deleted_acls;
-  for (const AclFilterResult& result : response->results) {
-    for (const DeletedAcl& deleted : result.acls) deleted_acls.insert(deleted.acl);
-  }
+  refuse_deletions(table, request.filters, response->results);
   const auto changes = std::make_shared<GrantChanges>(UserChange::Kind::kRevoke);
   for (AclFilterResult& result : response->results) {
-    for (DeletedAcl& deleted : result.acls) plan_deletion(table, deleted_acls, deleted, *changes);
+    for (DeletedAcl& deleted : result.acls) plan_deletion(table, deleted, *changes);
   }
   changes->apply_and_respond<DeleteAclsRequest>(call, response);
 }

@@ -204,7 +204,20 @@ Result<std::vector<Grant>> select_grants(const Acl& acl, const std::set<Acl>& al
   return grants;
 }
 
-bool matches_filter(const AclFilter& filter, const Acl& acl, const std::set<Acl>& all_acls) {
+Acl get_enclosing_acl(const Acl& acl) { return replace_operation(acl, kAclAll); }
+
+std::vector<Acl> list_existing_parts(const Acl& acl, const std::set<Acl>& all_acls) {
+  std::set<Acl> parts;
+  std::ranges::copy_if(expand_acl(get_enclosing_acl(acl)), std::inserter(parts, parts.end()),
+                       [&](const Acl& part) { return all_acls.contains(part); });
+  return {parts.begin(), parts.end()};
+}
+
+bool has_all_parts(const Acl& acl, const std::set<Acl>& all_acls) {
+  return contains_all(all_acls, expand_acl(get_enclosing_acl(acl)));
+}
+
+bool matches_filter(const AclFilter& filter, const Acl& acl) {
   const auto matches_code = [](std::int8_t expected, std::int8_t actual) {
     return expected == kAclAny || expected == actual;
   };
@@ -215,8 +228,7 @@ bool matches_filter(const AclFilter& filter, const Acl& acl, const std::set<Acl>
     return false;
   }
   if (filter.operation != kAclAll) return matches_code(filter.operation, acl.operation);
-  const std::vector<Acl> parts = expand_acl(replace_operation(acl, kAclAll));
-  return std::ranges::count(parts, acl) > 0 && contains_all(all_acls, parts);
+  return std::ranges::count(expand_acl(get_enclosing_acl(acl)), acl) > 0;
 }
 
 std::string describe_acls(const std::vector<Acl>& acls) {

@@ -27,9 +27,16 @@ Result<std::string> parse_acl_user(const protocol::Acl& acl);
 Result<std::vector<Grant>> select_grants(const protocol::Acl& acl,
                                          const std::set<protocol::Acl>& allowed_acls);
 
-// acl is an element of all_acls. The operation ALL matches it if all of its expansion exists.
-bool matches_filter(const protocol::AclFilter& filter, const protocol::Acl& acl,
-                    const std::set<protocol::Acl>& all_acls);
+// Returns the ACL with the operation ALL whose expansion can have acl.
+protocol::Acl get_enclosing_acl(const protocol::Acl& acl);
+// Returns the ACLs among all_acls that are parts of get_enclosing_acl(acl).
+std::vector<protocol::Acl> list_existing_parts(const protocol::Acl& acl,
+                                               const std::set<protocol::Acl>& all_acls);
+// Returns whether all_acls has every part of get_enclosing_acl(acl).
+bool has_all_parts(const protocol::Acl& acl, const std::set<protocol::Acl>& all_acls);
+
+// The operation ALL matches each ACL of its expansion.
+bool matches_filter(const protocol::AclFilter& filter, const protocol::Acl& acl);
 
 // Returns text such as `READ on topic "events"`.
 std::string describe_acls(const std::vector<protocol::Acl>& acls);

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "../../scenarios/known_bug.h"
 #include "test_administrator.h"
 
 namespace vrlog::kafka {
@@ -13,8 +14,11 @@ Acl make_acl(std::int8_t operation, std::int8_t resource_type = kAclTopic,
   return {resource_type, name, kAclLiteral, "User:ann", "*", operation, kAclAllow};
 }
 
-AclFilter make_filter(std::int8_t operation) {
-  return {.pattern_type = kAclAny, .principal = "User:ann", .operation = operation};
+AclFilter make_filter(std::int8_t operation, std::int8_t permission = kAclAllow) {
+  return {.pattern_type = kAclAny,
+          .principal = "User:ann",
+          .operation = operation,
+          .permission = permission};
 }
 
 Grant make_topic_grant(Right right) { return {ResourceKind::kTopic, kTopic, right, true}; }
@@ -29,6 +33,13 @@ class UserAdmin : public testing::Test, public TestBroker {
     Errors errors;
     for (const Outcome& result : client.call_broker(CreateAclsRequest{acls}).results)
       errors.push_back(result.error);
+    return errors;
+  }
+
+  Errors delete_acls(const AclFilter& filter) {
+    Errors errors;
+    const auto response = client.call_broker(DeleteAclsRequest{{filter}});
+    for (const DeletedAcl& result : response.results.at(0).acls) errors.push_back(result.error);
     return errors;
   }
 
@@ -104,6 +115,59 @@ TEST_F(UserAdmin, DeletesWhatOperationAllCreated) {
   EXPECT_EQ(get_grants(), Grants{make_topic_grant(Right::kRead)});
 }
 
+// Bug 3204.
+TEST_F(UserAdmin, RemovalOfAllFailsWhileSomeOfItsOperationsRemain) {
+  EXPECT_EQ(create_acls({make_acl(kAclAll)}), Errors(1));
+  EXPECT_EQ(delete_acls(make_filter(kAclRead)), Errors(1));
+  EXPECT_EQ(delete_acls(make_filter(kAclAll)), Errors(5, kInvalidRequest));
+  EXPECT_EQ(count_acls(make_filter(kAclAll)), 0);
+  EXPECT_EQ(delete_acls(make_filter(kAclAny)), Errors(5));
+  EXPECT_TRUE(grants.empty());
+}
+
+// Bug 3204.
+TEST_F(UserAdmin, DenialOfAllOverlapsNoOtherDenial) {
+  const auto deny_operation = [&](std::int8_t operation) {
+    Acl denial = make_acl(operation);
+    denial.permission = kAclDeny;
+    return create_acls({denial}).front();
+  };
+  EXPECT_EQ(deny_operation(kAclWrite), kNoError);
+  EXPECT_EQ(deny_operation(kAclAll), kInvalidRequest);
+  EXPECT_EQ(delete_acls(make_filter(kAclAll, kAclDeny)), Errors(1, kInvalidRequest));
+  EXPECT_EQ(delete_acls(make_filter(kAclWrite, kAclDeny)), Errors(1));
+  EXPECT_EQ(deny_operation(kAclAll), kNoError);
+  EXPECT_EQ(deny_operation(kAclAll), kNoError);
+  EXPECT_EQ(deny_operation(kAclWrite), kInvalidRequest);
+}
+
+// Bug 3204.
+TEST_F(UserAdmin, RemovalOfAllKeepsASeparateGrant) {
+  EXPECT_EQ(create_acls({make_acl(kAclAll)}), Errors(1));
+  EXPECT_EQ(create_acls({make_acl(kAclRead)}), Errors(1));
+  delete_acls(make_filter(kAclAll));
+  expect_known_bug(3204, [&] { EXPECT_EQ(get_grants(), Grants{make_topic_grant(Right::kRead)}); });
+}
+
+// Bug 3205.
+TEST_F(UserAdmin, RemovesAnAdministratorWithOneRequestForEachResource) {
+  const auto remove_all = [&](std::int8_t resource_type) {
+    AclFilter filter = make_filter(kAclAll);
+    filter.resource_type = resource_type;
+    const Errors errors = delete_acls(filter);
+    return std::set(errors.begin(), errors.end());
+  };
+  EXPECT_EQ(create_acls({make_acl(kAclAll, kAclTopic, "*"), make_acl(kAclAll, kAclGroup, "*")}),
+            Errors(2));
+  EXPECT_EQ(create_acls({make_acl(kAclAll, kAclCluster, "kafka-cluster")}), Errors(1));
+  const Grants administrator_grants = get_grants();
+  EXPECT_EQ(remove_all(kAclTopic), std::set{kInvalidRequest});
+  EXPECT_EQ(get_grants(), administrator_grants);
+  for (const std::int8_t resource_type : {kAclCluster, kAclTopic, kAclGroup})
+    EXPECT_EQ(remove_all(resource_type), std::set{kNoError});
+  EXPECT_TRUE(grants.empty());
+}
+
 TEST_F(UserAdmin, DenialOverridesGrantOfItsOperationOnly) {
   Acl denial = make_acl(kAclRead);
   denial.permission = kAclDeny;
@@ -112,6 +176,7 @@ TEST_F(UserAdmin, DenialOverridesGrantOfItsOperationOnly) {
   EXPECT_TRUE(is_granted(grants, Right::kRead, ResourceKind::kTopic, "other"));
   EXPECT_TRUE(is_granted(grants, Right::kDescribe, ResourceKind::kTopic, kTopic));
   EXPECT_EQ(count_acls({.pattern_type = kAclAny, .permission = kAclDeny}), 1);
+  EXPECT_EQ(delete_acls(make_filter(kAclRead, kAclDeny)), Errors(1));
   denial.operation = kAclAll;
   EXPECT_EQ(create_acls({denial}), Errors(1));
   for (const Right right : {Right::kDescribe, Right::kWrite, Right::kAdminister, Right::kCreate})
