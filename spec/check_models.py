@@ -107,10 +107,13 @@ FRESHNESS_CONFIGURATIONS = {
     f"freshness_pairing_two_views_replica{replica}":
         f"MEMBER_COUNT=3 VIEW_COUNT=2 ENTRY_COUNT=1 REGISTRATIONS THIRD=2 FAULTY={replica}"
     for replica in range(2)
+} | {
+    "freshness_pairing_absent_partner": FIRST_PAIRING + " ABSENT_PARTNER",
 }
 
 LARGE_FRESHNESS_CONFIGURATIONS = {
     "freshness_learner_replica2": LEARNER + " FAULTY=2",
+    "freshness_pairing_absent_partner_three_views": PAIRED + " ABSENT_PARTNER THIRD=2 FAULTY=0",
     "freshness_no_false_fork_replica1": THREE + " FORKS FAULTY=1",
     "freshness_wrong_attestation_replica1": ATTESTATION + " FAULTY=1",
 } | {
@@ -150,6 +153,7 @@ FRESHNESS_BUGS = {
     "BUG_PROMISE_ENDS_WITHOUT_RELEASE": PAIRED + " THIRD=2 FAULTY=0",
     "BUG_COVERED_VOTE_COUNTS_AFTER_RELEASE": PAIRED + " THIRD=0 FAULTY=2",
     "BUG_COVER_IGNORES_REGISTRATION": PAIRED + " REGISTRATIONS THIRD=2 FAULTY=0",
+    "BUG_RESTARTED_PARTNER_COVERS": PAIRED + " ABSENT_PARTNER THIRD=2 FAULTY=0",
     "BUG_OLD_DISK_IGNORES_FORGOTTEN_PROMISE": PAIRED + " THIRD=1 FAULTY=2",
 }
 

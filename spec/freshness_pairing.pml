@@ -23,6 +23,8 @@ byte exclusive_views;
 bit has_cover;
 /* The control group has committed a registration that has let the replica end its promise alone. */
 bit has_withdrawn[REPLICA_COUNT];
+/* The replica's process has started since it last heard its partner fresh and active. */
+bit has_lost_contact[REPLICA_COUNT];
 
 #define has_promised(r) (phase[r] != UNPAIRED && phase[r] != ENDED)
 #define is_active(r) (phase[r] == PROMISED || phase[r] == PAIRED)
@@ -51,6 +53,11 @@ bit has_withdrawn[REPLICA_COUNT];
 #define may_be_covered 1
 #else
 #define may_be_covered !has_withdrawn[_pid]
+#endif
+#ifdef BUG_RESTARTED_PARTNER_COVERS
+#define covers_partner(r) (phase[r] == PAIRED)
+#else
+#define covers_partner(r) (phase[r] == PAIRED && !has_lost_contact[r])
 #endif
 #ifdef BUG_COVERED_VOTE_COUNTS_AFTER_RELEASE
 #define counts_covered_vote 1
@@ -99,8 +106,20 @@ inline advance_pairing() {
 #ifdef REGISTRATIONS
   :: d_step { has_promised(_pid); has_withdrawn[_pid] = may_be_restored(_pid); set_phase(ENDED) }
 #endif
+#ifdef ABSENT_PARTNER
+  /* An attestation, or a learner on the partner's node, ends the promise alone. The partner's disk
+   * and witness keep their phase, and its next process finds them. */
   :: d_step {
-       is_in_pair && !is_fresh && has_bit(reported_peers, partner) && phase[partner] == PAIRED &&
+       has_promised(_pid) && may_be_restored(_pid) && is_idle;
+       has_lost_contact[partner] = 1;
+       has_cover = 0;
+       promise_views[_pid] = 0;
+       set_phase(ENDED)
+     }
+  :: d_step { is_active(_pid) && is_fresh; has_lost_contact[partner] = 0 }
+#endif
+  :: d_step {
+       is_in_pair && !is_fresh && has_bit(reported_peers, partner) && covers_partner(partner) &&
          may_be_covered;
        has_cover = 1
      }

@@ -463,6 +463,7 @@ class Replica {
   bool shares_pairing(const Peer& peer) const;
   bool awaits_release_by(const Peer& peer) const;
   bool is_promise_outdated() const;
+  bool covers_partner() const;
   bool is_covered_by_partner() const;
   VoteScope get_vote_scope(const Peer& peer) const;
   bool awaits_partner() const;
@@ -568,6 +569,8 @@ class Replica {
   // From confirm_freshness until the replica is a member with the durable log of a view.
   bool is_attested_;
   format::Pairing pairing_;
+  // Since its boot, this replica has heard its partner fresh and keeping its promise.
+  bool has_observed_partner_ = false;
   Registration registration_;
   // The host's time since which exactly one other member has not been heard.
   std::optional<MonotonicTime> absence_start_time_;

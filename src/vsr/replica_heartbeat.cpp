@@ -123,7 +123,7 @@ Replica::Announcement Replica::make_announcement() const {
           .digest = digest_,
           .nonce_renewal_count = peers_.get_renewal_count(),
           .pairing = get_durable_state().pairing,
-          .covers_partner = is_fresh() && pairing_.phase == format::PairingPhase::kPaired,
+          .covers_partner = covers_partner(),
           .is_covered = is_covered_by_partner()};
 }
 

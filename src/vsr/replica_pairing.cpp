@@ -66,6 +66,12 @@ bool Replica::is_promise_outdated() const {
          registration_.node == find_third_member();
 }
 
+// While this replica did not run, an attestation or a learner on its node may have let the partner
+// end its promise alone. A restore of the partner's disk would bring that promise back.
+bool Replica::covers_partner() const {
+  return is_fresh() && pairing_.phase == kPaired && has_observed_partner_;
+}
+
 // If true, the partner holds every committed entry, and knows of every view that has started.
 bool Replica::is_covered_by_partner() const {
   if (!recovery_.is_unproven() || !pairing_.has_partner()) return false;
@@ -186,6 +192,7 @@ void Replica::continue_pairing() {
   const bool is_released =
       other.round > pairing_.round || (other.round == pairing_.round && other.phase == kReleasing);
   if (is_released || !partner->is_member()) return end_pairing();
+  has_observed_partner_ |= shares_pairing(*partner) && partner->is_fresh();
   // Before its promise, the partner may have committed with the third member.
   const bool holds_commits = get_durable_op() >= partner->heartbeat.commit.op || is_primary();
   if (pairing_.phase == kPromised && shares_pairing(*partner) && works_in_view_with(*partner) &&

@@ -83,6 +83,58 @@ TEST(RebootAfterLongAbsence, AllowsARevertAndAReplacement) {
   EXPECT_TRUE(is_serving(cluster, 2));
 }
 
+// Nodes 1 and 2 have paired in image. Node 2 has ended its promise alone, and node 1 is stopped.
+void expect_no_loss_after_restore(FaultCluster& cluster, const DiskImage& image) {
+  cluster.append_value(2, "acknowledged");
+  cluster.kill_nodes({3});
+  boot_from_image(cluster, 2, image);
+  cluster.start_nodes({1});
+  EXPECT_FALSE(is_serving(cluster, 1));
+  cluster.start_nodes({3});
+  cluster.wait_until_recovered();
+  EXPECT_EQ(cluster.read_values(1), Values{"acknowledged"});
+}
+
+// Bug 1215.
+TEST(EndedPairing, CoversNoRestoredDiskWhenAFailedVolumeReturns) {
+  FaultClusterOptions options;
+  options.node_options.data_directories = {"/disk-1", "/disk-2", "/disk-3"};
+  FaultCluster cluster(options);
+  cluster.kill_nodes({3});
+  cluster.run_for(1min);
+  const DiskImage image = cluster.get_files(2).capture_image();
+  std::vector<std::string> paths;
+  for (const char* topic : {"events", "__control"})
+    paths.push_back(cluster.find_replica(1, topic).at("data_directory"));
+  environment::Machine& machine = cluster.get_node(1).machine;
+  // The files do not change, as on a disk that hangs.
+  machine.set_disk_hook([&](const environment::DiskOperation& operation) {
+    const bool is_failing =
+        operation.kind == environment::DiskOperationKind::kSyncData &&
+        std::ranges::any_of(paths, [&](auto& path) { return operation.path.starts_with(path); });
+    return is_failing ? environment::DiskFault::kError : environment::DiskFault::kNone;
+  });
+  cluster.run_for(30s);
+  cluster.kill_nodes({1});
+  machine.set_disk_hook(nullptr);
+  cluster.start_nodes({3});
+  expect_no_loss_after_restore(cluster, image);
+}
+
+// Bug 1216.
+TEST(EndedPairing, CoversNoRestoredDiskAfterAnAttestation) {
+  FaultCluster cluster;
+  cluster.kill_nodes({3});
+  cluster.run_for(1min);
+  cluster.kill_nodes({1});
+  cluster.run_for(1s);
+  const DiskImage image = cluster.get_files(2).capture_image();
+  cluster.start_nodes({3});
+  cluster.run_for(2s);
+  cluster.call_admin(2, "node.attest_disk", {{"node_ids", {2}}});
+  expect_no_loss_after_restore(cluster, image);
+}
+
 TEST(CleanShutdown, SurvivesTheFailureOfEitherOtherMember) {
   // After the longer downtime, the other two have paired.
   for (const Duration downtime : {Duration(5s), Duration(2min)}) {

@@ -107,6 +107,32 @@ TEST_F(Pairing, PromiseOutlastsARestartAndNeedsAnAttestationWithoutThePartner) {
   EXPECT_TRUE(group.commit_command(5s));
 }
 
+// Bug 1216. Node 1 never learns that node 2 has committed with node 3.
+TEST_F(Pairing, RestartedMemberDoesNotCoverAnAttestedAndRestoredPartner) {
+  pair_without_node_3();
+  const DiskImage image = get_disk(kNode2);
+  group.kill_process(kNode1);
+  start_nodes({kNode3});
+  group.run_for(1s);
+  group.get_node(kNode2).attest_disk();
+  commit_commands(3);
+  group.kill_process(kNode3);
+  reboot_node(kNode2, image);
+  start_nodes({kNode1});
+  EXPECT_FALSE(group.commit_command(20s));
+  start_nodes({kNode3});
+  expect_convergence();
+}
+
+TEST_F(Pairing, RestartedMemberCoversAPartnerThatItHasHeard) {
+  pair_without_node_3();
+  group.kill_process(kNode1);
+  start_nodes({kNode1});
+  group.run_for(1s);
+  reboot_node(kNode2);
+  EXPECT_TRUE(group.commit_command(5s)) << group.describe_replicas();
+}
+
 TEST_F(Pairing, WipedPartnerReleasesThePromise) {
   pair_without_node_3();
   group.kill_process(kNode1);
