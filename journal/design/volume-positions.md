@@ -21,6 +21,8 @@ Positions decrease legitimately once a restore is known. The disk ID used to mar
 - A snapshot that is newer than the last report, as before.
 - A snapshot from before the finalize is detected only after its node has raised its format level, and its replicas may have acted by then.
 - Peers still compare sums in their heartbeats. They are the only witness while the control group has no quorum.
-- The file `boot-positions` holds only the sums. A restore, a change of `shard_count`, a busy or absent volume, and a second boot before the registration together hide the restore.
+- Above 32 nodes, a node's positions can be 10 s old if it fails together with the control primary ([1217](../bugs/bug-1217-unreadable-disk-hides-restore.md)).
+
+The file `boot-positions` holds only the sums. Each volume keeps its own positions in `volume-positions` ([1218](../bugs/bug-1218-second-boot-hides-restore.md)).
 
 The cost was not measured. A report grows by two positions for each shard and volume.

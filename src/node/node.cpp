@@ -481,7 +481,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
                             });
     }
     const control::NodeInfo* registered = agent_->get_metadata()->find_node(options_.node_id);
-    if (registered != nullptr && registered->process_id == identity_.process_id)
+    if (registered != nullptr && registered->process_id == identity_.process_id && !is_releasing_)
       boot_positions_.release_positions(*store_);
     control::NodeReport report = load_.add_load(make_storage_report());
     if (report.load) transfers_.add_transfers(*report.load);
@@ -495,7 +495,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   control::NodeReport make_storage_report() const {
     if (!levels_) return {};
     control::NodeReport report = levels_->get_report();
-    if (boot_positions_.is_pinned()) report.wal_positions = boot_positions_.get_positions();
+    boot_positions_.apply_pinned_positions(report);
     // Nothing waits for the rewrite of that file after an interrupted change of the level.
     if (boot_positions_.has_file()) report.converted_version = {};
     return report;

@@ -133,6 +133,11 @@ bool MirroredNodeStore::is_stale(const Mirror& mirror) const {
   return !volumes_.records.empty() && volumes_.records.at(mirror.directory_id).is_stale;
 }
 
+bool MirroredNodeStore::is_volume_current(std::uint64_t directory_id) const {
+  const auto mirror = std::ranges::find(mirrors_, directory_id, &Mirror::directory_id);
+  return mirror != mirrors_.end() && !is_stale(*mirror);
+}
+
 auto MirroredNodeStore::list_awaited_mirrors() const -> std::vector<const Mirror*> {
   std::vector<const Mirror*> current_mirrors;
   std::vector<const Mirror*> stale_mirrors;

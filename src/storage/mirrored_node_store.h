@@ -27,6 +27,9 @@ class MirroredNodeStore {
     return get_first_store().get_supported_versions();
   }
 
+  // Whether the volume works, and has every completed write.
+  bool is_volume_current(std::uint64_t directory_id) const;
+
   void set_cluster_id(ClusterId cluster_id, Task on_durable);
   void set_format_levels(FormatVersion level, FormatVersion floor, Task on_durable);
   void mark_restored(Task on_durable);

@@ -1,5 +1,6 @@
 // A snapshot restore of one volume of a node, which its other volume must not hide.
 #include "client_fixture.h"
+#include "fault_cluster.h"
 #include "partition/record_batch.h"
 
 namespace vrlog::control {
@@ -133,6 +134,36 @@ TEST_F(VolumeRestore, IsDetectedOnTheReturnOfAnAbsentVolume) {
   EXPECT_EQ(reboot_node(), 1);
 }
 
+// Bug 1218. The first boot raises the positions, and reaches no other node.
+TEST_F(VolumeRestore, IsDetectedAfterAnUnregisteredBootWithAnotherShardCount) {
+  finalize_format();
+  const environment::DiskImage image = take_outdated_snapshot();
+  node.machine.power_off();
+  files.restore_directory(image, restored_path, environment::RestoreLevel::kBlock);
+  files.wipe_directory(other_path);
+  node.shard_count = 2;
+  set_isolated(true);
+  EXPECT_EQ(reboot_node(), 0);
+  set_isolated(false);
+  EXPECT_EQ(reboot_node(), 1);
+  EXPECT_THAT(cluster.find_replica(4).at("wait_reason").get<std::string>(),
+              HasSubstr("confirm-restore"));
+}
+
+// Each of these boots ends at another point of its registration.
+TEST_F(VolumeRestore, IsNotSuspectedAfterInterruptedBootsWithOtherShardCounts) {
+  finalize_format();
+  for (Duration uptime = 1ms; uptime < 3s; uptime += uptime / 2) {
+    node.machine.power_off();
+    node.shard_count = 3 - node.shard_count;
+    node.start_process();
+    world.run_for(uptime);
+    ASSERT_FALSE(node.exit_error) << node.exit_error->message;
+  }
+  EXPECT_EQ(reboot_node(), 0);
+  append_record("events");
+}
+
 TEST_F(VolumeRestore, FromBeforeTheFinalizeIsDetected) {
   const environment::DiskImage image = take_outdated_snapshot();
   finalize_format();
@@ -208,6 +239,29 @@ TEST_F(VolumeRestore, IsNotSuspectedAfterAnAbsenceOrARevert) {
   EXPECT_EQ(reboot_node(), 0);
   append_record("busy");
   EXPECT_EQ(cluster.call_admin(1, "cluster.verify").at("differences"), Json::array());
+}
+
+// Bug 1217. The next control primary has only the committed positions.
+TEST(VolumeRestoreOfControlPrimary, IsDetectedBesideAnUnmountedVolume) {
+  for (const Duration delay : {0s, 4s}) {
+    FaultClusterOptions options;
+    options.node_options.data_directories = {"/disk-1", "/disk-2"};
+    FaultCluster cluster(options);
+    const int node = cluster.call_admin(1, "cluster.status").at("control_primary");
+    cluster.create_topic("sole", {{node}});
+    cluster.run_for(delay);
+    const std::string path = cluster.find_replica(node, "sole").at("data_directory");
+    environment::FileSystem& files = cluster.get_files(node);
+    const environment::DiskImage image = files.capture_image();
+    cluster.append_value(node, "acknowledged", "sole");
+    cluster.run_for(2s);
+    cluster.power_off_nodes({node});
+    files.restore_directory(image, path, environment::RestoreLevel::kBlock);
+    files.wipe_directory(path == "/disk-1" ? "/disk-2" : "/disk-1");
+    cluster.start_nodes({node});
+    cluster.run_for(20s);
+    EXPECT_FALSE(cluster.try_append(node, "later", "sole"));
+  }
 }
 
 }  // namespace

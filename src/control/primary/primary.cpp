@@ -8,6 +8,7 @@
 #include "control/admin/operations.h"
 #include "control/decoy_key.h"
 #include "control/policy/formats.h"
+#include "control/policy/health.h"
 #include "control/policy/history.h"
 #include "control/policy/permits.h"
 #include "control/policy/repair.h"
@@ -19,6 +20,8 @@ namespace {
 
 constexpr Duration kDecommissionInterval = 500ms;
 constexpr Duration kWitnessInterval = 10s;
+// With more nodes, only the primary's own witness is committed more often than that.
+constexpr std::size_t kMaxPromptWitnessCount = 32;
 // With more nodes or groups, a read runs on a copy of the view off the event loop.
 constexpr std::size_t kMaxInlineReadNodeCount = 32;
 // In one iteration, at about 1 us each.
@@ -247,6 +250,7 @@ void Primary::supervise_cluster() {
   update_restart_waves();
   advance_roll(view_);
   advance_topic_lifecycles(view_);
+  propose_volume_witnesses();
   // Plans need the reports of all nodes that are up.
   if (observation_start_time_) return;
   advance_fleet_roll(view_);
@@ -258,11 +262,26 @@ void Primary::supervise_cluster() {
   }
   if (view_.now >= next_witness_time_) {
     next_witness_time_ = view_.now + kWitnessInterval;
-    for (const auto& [node, witness] : witnesses_) {
-      const auto committed = state_.get_witnesses().find(node);
-      if (committed == state_.get_witnesses().end() || committed->second != witness)
-        witnesses_to_propose_[node] = witness;
-    }
+    for (const auto& [node, witness] : witnesses_) propose_witness(node);
+  }
+}
+
+void Primary::propose_witness(NodeId node) {
+  const auto committed = state_.get_witnesses().find(node);
+  if (committed == state_.get_witnesses().end() || committed->second != witnesses_.at(node))
+    witnesses_to_propose_[node] = witnesses_.at(node);
+}
+
+// A node that boots without one of its volumes has a new DiskId, for which its peers know no
+// position. Only the control group can detect a restore then, also if this primary has failed.
+void Primary::propose_volume_witnesses() {
+  if (view_.now < next_volume_witness_time_ || host_.is_disk_full()) return;
+  next_volume_witness_time_ = view_.now + view_.options.heartbeat_interval;
+  for (const auto& [node, witness] : witnesses_) {
+    if (node != view_.control_primary && witnesses_.size() > kMaxPromptWitnessCount) continue;
+    const bool has_failed_volume = view_.get_observation(node).replica_problems.contains(
+        get_problem_key(NodeProblem::kDiskFailure));
+    if (witness.volumes.size() > (has_failed_volume ? 0 : 1)) propose_witness(node);
   }
 }
 

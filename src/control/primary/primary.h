@@ -114,6 +114,8 @@ class Primary {
   void start_pending_branch();
   void confirm_quorum();
   void supervise_cluster();
+  void propose_witness(NodeId node);
+  void propose_volume_witnesses();
   void update_restart_waves();
   // Spreads over several iterations what the next permit would otherwise do at once.
   void classify_groups();
@@ -155,6 +157,7 @@ class Primary {
   std::map<NodeId, WalWitness> witnesses_;
   std::map<NodeId, WalWitness> witnesses_to_propose_;
   MonotonicTime next_witness_time_;
+  MonotonicTime next_volume_witness_time_;
 
   LeaderTable leaders_;
   std::set<GroupId> changed_leaders_;

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "control/agent.h"
+#include "node/freshness/stored_volume_positions.h"
 #include "storage/files.h"
 #include "storage/space_reserve.h"
 
@@ -77,7 +78,10 @@ void BootPositions::record_positions(io::Disk& disk,
   const storage::DataDirectory& first = directories.front();
   initial_positions_ = sum_positions(directories);
   for (const storage::DataDirectory& directory : directories) {
-    if (!directory.is_empty) record_volume(directory);
+    if (directory.is_empty) continue;
+    control::VolumeReport& volume = record_volume(directory);
+    if (!volume.is_restored && pin_volume_positions(disk, directory, first, volume.boot_positions))
+      pinned_volume_ids_.insert(volume.directory_id);
   }
   if (!read_positions(first).empty() || first.is_empty || first.has_proof() ||
       std::ranges::none_of(directories, will_raise_positions))
@@ -119,7 +123,17 @@ void BootPositions::adopt_file(const storage::DataDirectory& directory,
     store.adopt_unversioned_file(kFileName, file->second);
 }
 
+void BootPositions::apply_pinned_positions(control::NodeReport& report) const {
+  if (is_pinned_) report.wal_positions = positions_;
+  for (control::VolumeReport& volume : report.volumes) {
+    if (pinned_volume_ids_.contains(volume.directory_id) && !volume.is_restored)
+      volume.positions = volume.boot_positions;
+  }
+}
+
 void BootPositions::release_positions(storage::MirroredNodeStore& store) {
+  // The stored positions of a volume stay valid until it has that metadata itself.
+  std::erase_if(pinned_volume_ids_, [&](std::uint64_t id) { return store.is_volume_current(id); });
   if (!has_file_ || std::exchange(is_released_, true)) return;
   store.remove_file(kFileName, [this] { is_pinned_ = has_file_ = false; });
 }

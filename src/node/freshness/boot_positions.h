@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "control/reports.h"
 #include "storage/mirrored_node_store.h"
 
@@ -7,7 +9,8 @@ namespace vrlog::node {
 
 // The WAL positions with which a node registers. A change of shard_count or a new disk raises the
 // positions, which would hide a restore. A boot without proof therefore stores the earlier ones in
-// a node file first, and the node reports those until the control group has checked them.
+// a node file first, and the node reports those until the control group has checked them. The
+// positions of each volume are kept in the same way by pin_volume_positions.
 class BootPositions {
  public:
   using Positions = std::vector<storage::WalPosition>;
@@ -30,11 +33,10 @@ class BootPositions {
   }
   // Follows finish_boot. Has the directories that were started.
   const std::vector<control::VolumeReport>& get_volumes() const { return volumes_; }
-  // While this is true, the control group must hear no other positions: the next boot would
-  // register below them.
-  bool is_pinned() const { return is_pinned_; }
+  // Replaces the positions of report that the next boot could register below.
+  void apply_pinned_positions(control::NodeReport& report) const;
   bool has_file() const { return has_file_; }
-  // The control group has registered this process.
+  // The stored metadata has the registration of this process.
   void release_positions(storage::MirroredNodeStore& store);
 
  private:
@@ -45,6 +47,8 @@ class BootPositions {
   Positions initial_positions_;
   // The same for each directory. finish_boot completes them.
   std::vector<control::VolumeReport> volumes_;
+  // The volumes whose boot_positions are stored for the next boot.
+  std::set<std::uint64_t> pinned_volume_ids_;
   bool is_pinned_ = false;
   bool has_file_ = false;
   bool is_released_ = false;
