@@ -49,6 +49,10 @@ void add_disk_problems(const NodeOptions& options, replica::ReplicaSet& set,
     problems[NodeProblem::kDiskStall] = fmt::format(
         "{} has not completed within {} s",
         has_several_disks ? "a write to " + disk : "a disk write", kMaxWriteDuration / 1s);
+  } else if (set.get_segment_cache().get_read_monitor().has_stalled_read()) {
+    problems[NodeProblem::kDiskStall] =
+        fmt::format("a read from {} has not completed within {} s", disk,
+                    storage::ReadMonitor::kMaxReadDuration / 1s);
   }
 }
 

@@ -39,7 +39,7 @@ void RangeFileStore::close_files(Task on_closed) {
 }
 
 io::DiskQueue& RangeFileStore::get_read_queue() {
-  if (!read_queue_) read_queue_ = cache_.get_loop().create_disk_queue(io::DiskPriority::kRead);
+  if (!read_queue_) read_queue_ = cache_.get_read_monitor().create_queue(group_);
   return *read_queue_;
 }
 
@@ -112,6 +112,7 @@ Error RangeFileStore::report_damage(const RangeFile& file) {
 }
 
 Result<Buffer> RangeFileStore::accept_read(const RangeFile& file, Result<RangeFileRead> read) {
+  cache_.get_read_monitor().record_result(group_, read);
   RangeFileRead result = TRY(std::move(read));
   if (result.is_damaged) {
     Error error = report_damage(file);
@@ -239,6 +240,7 @@ void RangeFileStore::verify_blocks(const Verification& start, std::size_t max_si
   };
   auto on_verified = [this, file = start.file, on_done = std::move(on_done)](
                          const Result<std::optional<Verification>>& end) mutable {
+    cache_.get_read_monitor().record_result(group_, end);
     if (!end) return on_done(tl::make_unexpected(end.error()));
     if (!*end) return on_done(tl::make_unexpected(report_damage(file)));
     on_done(**end);

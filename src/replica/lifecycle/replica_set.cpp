@@ -177,9 +177,7 @@ void ReplicaSet::update_willingness() {
 }
 
 void ReplicaSet::sweep_willingness() {
-  const auto send_event = [this](GroupId group) {
-    send_willingness(*find_replica(group), is_willing_to_lead(slots_.at(group)));
-  };
+  const auto send_event = [this](GroupId group) { update_replica_willingness(slots_.at(group)); };
   // Every urgent visit starts a handover, and about a third of the others do.
   willingness_sweep_.start_sweep(send_event, 1, list_busy_groups(2, &HostedReplica::is_leading));
 }
@@ -189,7 +187,11 @@ void ReplicaSet::update_repair_willingness(ReplicaSlot& slot) {
       slot.needs_repair &&
       (slot.avoids_leading || !slot.replica->get_protocol().get_leading_view());
   if (std::exchange(slot.avoids_leading, avoids_leading) != avoids_leading)
-    send_willingness(*slot.replica, is_willing_to_lead(slot));
+    update_replica_willingness(slot);
+}
+
+void ReplicaSet::update_replica_willingness(ReplicaSlot& slot) const {
+  send_willingness(*slot.replica, is_willing_to_lead(slot));
 }
 
 void ReplicaSet::set_needs_repair(GroupId group, bool needs_repair) {

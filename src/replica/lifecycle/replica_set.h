@@ -218,11 +218,18 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   GroupSweep& get_peer_sweep(NodeId node);
   void sweep_willingness();
   bool is_willing_to_lead(const ReplicaSlot& slot) const {
-    return is_willing_to_lead_ && !slot.avoids_leading;
+    return is_willing_to_lead_ && !slot.avoids_leading &&
+           !unreadable_groups_.contains(slot.replica->get_group());
   }
+  void update_replica_willingness(ReplicaSlot& slot) const;
   void update_repair_willingness(ReplicaSlot& slot);
   void report_problems();
   bool awaits_first_contact(const HostedReplica& replica) const;
+
+  // read_failures.cpp
+  void detect_read_failures(MonotonicTime now);
+  void test_disk_after_read_failure(MonotonicTime now);
+  void update_unreadable_groups(MonotonicTime now);
 
   // replica_messages.cpp
   // Returns a running replica that has handled all its earlier messages, or null.
@@ -345,6 +352,9 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   std::uint32_t tick_count_ = 0;
   // The groups that were found not voting, or in need of repair, since the last report of problems.
   absl::btree_set<GroupId> nonvoting_groups_;
+  // The groups whose reads keep failing, or wait for a stalled disk.
+  std::set<GroupId> unreadable_groups_;
+  MonotonicTime next_test_write_time_ = MonotonicTime::min();
   bool is_started_ = false;
   bool is_draining_ = false;
   bool is_willing_to_lead_ = true;

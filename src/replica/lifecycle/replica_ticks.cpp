@@ -23,6 +23,7 @@ ReplicaSet::HeartbeatsByNode ReplicaSet::handle_tick(MonotonicTime now) {
     context_.disk_check_deadline.reset();
     for (const GroupId group : running_groups_) schedule_background_advance(group);
   }
+  detect_read_failures(now);
   const TickScheduler::Duties duties = ticks_.get_next_duties();
   audit_idle_replicas();
   ticks_.start_tick(running_.size(), now);

@@ -22,6 +22,7 @@ class BlockReader {
     return {.batches = bytes.slice(skipped_size_, bytes.size() - skipped_size_),
             .end = cursor_,
             .is_damaged = is_damaged_,
+            .has_read_error = is_damaged_ && file_.has_failed(),
             .has_deferred_block = has_deferred_block_,
             .remainder = remainder_};
   }

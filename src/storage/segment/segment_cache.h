@@ -8,6 +8,7 @@
 #include "base/permit_pool.h"
 #include "io/event_loop.h"
 #include "storage/segment/permit_queue.h"
+#include "storage/segment/read_monitor.h"
 #include "storage/segment/read_scheduler.h"
 
 namespace vrlog::storage {
@@ -141,6 +142,7 @@ class SegmentCache {
   bool is_backlogged() const { return unwritten_.get_size() > options_.write_buffer_size; }
   // For overload_duration, every large write is deferred and no segment is rewritten.
   void report_processor_shortage();
+  ReadMonitor& get_read_monitor() { return read_monitor_; }
 
   // The remaining functions are for the segment logs.
   ReadScheduler& get_read_scheduler() { return read_scheduler_; }
@@ -192,6 +194,7 @@ class SegmentCache {
   Function<void(std::size_t)> on_write_;
   Function<void(const Error&)> on_no_space_;
   SegmentStatistics statistics_;
+  ReadMonitor read_monitor_{loop_};
   ReadScheduler read_scheduler_{loop_};
   PermitQueue compaction_queue_{loop_};
   MemoryAccount unwritten_;

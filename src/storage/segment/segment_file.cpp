@@ -249,6 +249,7 @@ Result<VerifiedBatches> read_batches(io::Disk& disk, const SegmentName& name, Cu
     return read_batches(disk, name, start, limit, max_size);
   }
   result.batches = batches.finish();
+  result.has_read_error = result.is_damaged && reader.has_failed();
   return result;
 }
 

@@ -137,6 +137,8 @@ struct VerifiedBatches {
   Cursor end;
   // The batch at end is damaged or missing.
   bool is_damaged = false;
+  // The cause of that is an I/O error.
+  bool has_read_error = false;
   bool has_deferred_block = false;
   // The batches from end to the end of its block, or none.
   Buffer remainder;

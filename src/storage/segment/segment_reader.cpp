@@ -12,6 +12,14 @@ constexpr std::size_t kIdleStepSize = std::size_t{2} << 20U;
 constexpr std::size_t kMaxReadAheadSize = std::size_t{2} << 20U;
 constexpr std::size_t kMinBlockStepSize = std::size_t{64} << 10U;
 
+// Whether the file itself is at fault. A shortage of descriptors or a dead disk fails the listing
+// of its directory too.
+bool is_unopenable(io::Disk& disk, const SegmentName& name) {
+  if (!disk.list_directory(name.directory)) return false;
+  const Result<std::unique_ptr<io::File>> file = disk.open_file(name.get_data_path(), {});
+  return !file && file.error().code == ErrorCode::kIo;
+}
+
 // Reads the batch that contains offset and its successors, verifying all batches from start.
 struct ReadJob {
   SegmentName name;
@@ -24,6 +32,13 @@ struct ReadJob {
   bool keeps_blocks = false;
 
   Result<VerifiedBatches> operator()(io::Disk& disk) {
+    Result<VerifiedBatches> result = read_segment(disk);
+    if (result || !is_unopenable(disk, name)) return result;
+    hit_probe<"segment.unopenable">();
+    return VerifiedBatches{.end = start, .is_damaged = true, .has_read_error = true};
+  }
+
+  Result<VerifiedBatches> read_segment(io::Disk& disk) {
     if (name.layout == kBlockLayout) {
       return read_block_file(disk, name, {start, offset, limit, max_size, method, keeps_blocks});
     }
@@ -59,7 +74,7 @@ SegmentReader::SegmentReader(SegmentCache& cache, SegmentTable& table, const Seg
       table_(table),
       writer_(writer),
       damage_(damage),
-      queue_(cache.get_loop().create_disk_queue(io::DiskPriority::kRead)) {}
+      queue_(cache.get_read_monitor().create_queue(table.get_group())) {}
 
 void SegmentReader::read_file(Offset offset, std::size_t max_size, ReadSource source,
                               ReadCallback on_done, Offset end) {
@@ -179,6 +194,7 @@ void SegmentReader::get_index(Offset offset, Function<void(Result<const SegmentI
       fail_after_truncation<SegmentIndex>(
           [this, offset, segment_base, generation = generation_,
            on_done = std::move(on_done)](Result<SegmentIndex> index) mutable {
+            cache_.get_read_monitor().record_result(table_.get_group(), index);
             if (const Result<> retained = check_retained(offset); !retained || !index) {
               return on_done(tl::make_unexpected(retained ? index.error() : retained.error()));
             }
@@ -285,6 +301,8 @@ void SegmentReader::wait_for_jobs(Task task) {
 Result<SegmentReader::FileBatches> SegmentReader::finish_read(Location location, Offset offset,
                                                               Offset limit,
                                                               Result<VerifiedBatches> result) {
+  if (result ? result->has_read_error : result.error().code == ErrorCode::kIo)
+    cache_.get_read_monitor().record_error(table_.get_group());
   TRY(check_retained(offset));
   VerifiedBatches verified = TRY(std::move(result));
   damage_.remove_range({.start = location.cursor.offset, .end = verified.end.offset});

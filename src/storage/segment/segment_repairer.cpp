@@ -259,7 +259,13 @@ void SegmentRepairer::scrub_batches(Offset limit, std::size_t max_size,
       return on_done(result->batches.size());
     }
     const std::optional<OffsetInterval> damaged = parts_.damage.find_range(offset);
-    if (damaged && damaged->start == offset) scrub_offset_ = damaged->end;
+    if (damaged && damaged->start == offset) {
+      scrub_offset_ = damaged->end;
+    } else if (result.error().code == ErrorCode::kIo && offset >= parts_.table.get_start() &&
+               offset < parts_.table.get_end()) {
+      // The next pass tries this segment again.
+      scrub_offset_ = parts_.table.find_segment(offset).end;
+    }
     on_done(io::kBlockSize);
   };
   parts_.reader.read_file(offset, std::min(max_size, kMaxStoredBatchSize), ReadSource::kDevice,

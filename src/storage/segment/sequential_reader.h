@@ -33,6 +33,7 @@ class SequentialReader {
     return memory_.subspan(position_, std::min(size, std::max(end_, position_) - position_));
   }
   void skip_bytes(std::size_t size) { position_ += size; }
+  bool has_failed() const { return has_failed_; }
 
  private:
   void reserve_memory(std::size_t size);

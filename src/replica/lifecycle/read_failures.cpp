@@ -1,0 +1,49 @@
+#include "base/log.h"
+#include "replica/lifecycle/replica_set.h"
+
+// The part of ReplicaSet that acts on reads that fail or do not complete.
+namespace vrlog::replica {
+namespace {
+
+constexpr Duration kTestWriteInterval = 1s;
+
+}  // namespace
+
+// If the whole disk is dead or hung, the test write fails or stalls too, with the consequences of
+// any other write.
+void ReplicaSet::test_disk_after_read_failure(MonotonicTime now) {
+  if (now < next_test_write_time_ || store_.has_write_older_than(now)) return;
+  storage::ReadMonitor& reads = segment_cache_.get_read_monitor();
+  if (!reads.take_error() &&
+      !reads.has_read_older_than(context_.options.replica.failure_timeout / 2))
+    return;
+  next_test_write_time_ = now + kTestWriteInterval;
+  store_.start_test_write();
+}
+
+// The protocol detects a stall only by a replica's own writes, which a reader does not cause.
+void ReplicaSet::update_unreadable_groups(MonotonicTime now) {
+  const storage::ReadMonitor& reads = segment_cache_.get_read_monitor();
+  const Duration timeout = context_.options.replica.failure_timeout;
+  std::set<GroupId> groups = reads.list_failing_groups();
+  if (reads.has_stalled_read() || store_.has_write_older_than(now - timeout))
+    groups.merge(reads.list_groups_with_read_older_than(timeout));
+  std::vector<GroupId> changed_groups;
+  std::ranges::set_symmetric_difference(unreadable_groups_, groups,
+                                        std::back_inserter(changed_groups));
+  unreadable_groups_ = std::move(groups);
+  for (const GroupId group : changed_groups) {
+    const auto found = running_.find(group);
+    if (found == running_.end()) continue;
+    if (unreadable_groups_.contains(group)) log_warning("event=reads_failing group={}", group);
+    update_replica_willingness(*found->second.slot);
+  }
+}
+
+void ReplicaSet::detect_read_failures(MonotonicTime now) {
+  segment_cache_.get_read_monitor().advance_time(context_.options.tick_interval);
+  test_disk_after_read_failure(now);
+  update_unreadable_groups(now);
+}
+
+}  // namespace vrlog::replica
