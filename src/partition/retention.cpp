@@ -21,6 +21,22 @@ std::int64_t get_expiry_interval_ms(const PartitionState& state, const TopicConf
   return state.log.spans.empty() ? max_ms : get_time_granularity_ms(config, max_ms);
 }
 
+// Returns the time until the next periodic command. It is earlier while a transaction is open in an
+// idle partition, so that the next primary reports most of that transaction's age.
+std::int64_t get_periodic_delay_ms(const PartitionState& state, const TopicConfig& config,
+                                   LogTime now) {
+  constexpr std::int64_t kMinAgeIntervalMs = 5000;
+  const LogState& log = state.log;
+  const std::int64_t delay_ms =
+      get_expiry_interval_ms(state, config) - (now - log.last_expiry_time);
+  const std::int64_t idle_ms = now - log.log_time;
+  if (log.transactions.open_offsets.empty()) return delay_ms;
+  // This keeps the search for the oldest transaction out of a busy partition's ticks.
+  if (idle_ms < kMinAgeIntervalMs) return std::min(delay_ms, kMinAgeIntervalMs - idle_ms);
+  const std::int64_t stored_age_ms = log.log_time - log.transactions.find_oldest_start().value();
+  return std::min(delay_ms, (stored_age_ms / 4) - idle_ms);
+}
+
 std::int64_t get_size_granularity(const TopicConfig& config) {
   constexpr std::int64_t kMinGranularity = std::int64_t{1} << 20U;
   return std::max(config.retention_bytes / 4, kMinGranularity);
@@ -89,7 +105,7 @@ std::optional<ExpireCommand> plan_expiry(const PartitionState& state, const Topi
       .start_offset = start_offset,
       .min_producer_time = now - (is_half_full ? kShortProducerLifetimeMs : kProducerLifetimeMs)};
   if (command.start_offset > state.log.start_offset ||
-      now - state.log.last_expiry_time >= get_expiry_interval_ms(state, config)) {
+      get_periodic_delay_ms(state, config, now) <= 0) {
     return command;
   }
   return std::nullopt;
@@ -100,7 +116,7 @@ Duration compute_expiry_delay(const PartitionState& state, const TopicConfig& co
   if (log.spans.empty() && state.producers.is_empty()) return Duration::max();
   const auto cut_all = [](const OversizedSpan& span) { return span.range.end; };
   if (find_retention_start(log, config, now, cut_all) > log.start_offset) return Duration::zero();
-  std::int64_t delay_ms = get_expiry_interval_ms(state, config) - (now - log.last_expiry_time);
+  std::int64_t delay_ms = get_periodic_delay_ms(state, config, now);
   if (!log.spans.empty() && config.retention_ms >= 0) {
     const std::int64_t age_ms = std::max<std::int64_t>(now - log.spans.front().last_time, 0);
     delay_ms = std::min(delay_ms - 1, config.retention_ms - age_ms) + 1;

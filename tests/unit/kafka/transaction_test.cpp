@@ -376,6 +376,22 @@ TEST_F(Transactions, OperatorAbortsInEveryPartition) {
   EXPECT_EQ(producer.commit_transaction(), kProducerFenced);
 }
 
+// Bug 5206.
+TEST_F(Transactions, AgeOfAnOpenTransactionSurvivesAChangeOfPrimary) {
+  router.change_transaction(kTransactionalId,
+                            [](TransactionRecord& record) { record.timeout_ms = 3'600'000; });
+  ASSERT_EQ(producer.write_record(0, "a"), kNoError);
+  const auto& machine = dynamic_cast<partition::Partition&>(router.get_machine(get_partition(0)));
+  for (std::int32_t epoch = 2; const Duration duration : {17s, 100s, 500s}) {
+    EXPECT_LE(machine.get_idle_duration(),
+              std::max<Duration>(machine.get_statistics().transaction_age / 4, 5s));
+    world.run_for(duration);
+    const Duration age = machine.get_statistics().transaction_age;
+    router.start_leader_epoch(get_partition(0), LeaderEpoch{epoch++});
+    EXPECT_GE(machine.get_statistics().transaction_age, age - std::max<Duration>(age / 5, 5s));
+  }
+}
+
 TEST_F(Transactions, OperatorAbortsWhatTheCoordinatorHasLost) {
   ASSERT_EQ(producer.write_record(0, "a"), kNoError);
   router.change_transaction(kTransactionalId, [](TransactionRecord& record) { record = {}; });
