@@ -1,6 +1,7 @@
-// Bug 3201: open transactions count toward the limits of a coordinator partition.
+// The limits of a coordinator partition, toward which open transactions count since bug 3201.
 #include <list>
 
+#include "base/user_names.h"
 #include "transaction_fixture.h"
 
 namespace vrlog::kafka {
@@ -69,6 +70,30 @@ TEST_F(Transactions, GroupsOfOpenTransactionsCountTowardTheGroupLimit) {
   for (const char* group_id : {"0", "first", "second", "first", "1"})
     EXPECT_EQ(commit_in_group(group_id), kNoError) << group_id;
   EXPECT_EQ(commit_in_group("third"), kPolicyViolation);
+}
+
+// Bug 5205. Only a listing that yields to other work can see the revocation.
+TEST_F(Transactions, LongListingDoesNotBlockTheEventLoop) {
+  constexpr std::size_t kIdCount = 5000;
+  for (std::size_t index = 1; index < kIdCount; ++index)
+    ASSERT_EQ(producer.send_once(InitProducerIdRequest{std::to_string(index), kTimeoutMs}),
+              kNoError);
+  EXPECT_EQ(reader.call_broker(ListTransactionsRequest{}).transactions.size(), kIdCount);
+
+  router.held_groups = {{kConsumerGroupTopic, 0}};
+  reader.send_request(ListTransactionsRequest{});
+  world.run_for(5ms);
+  router.release_requests();
+  loop.start_background_job([this, step_count = 0]() mutable {
+    if (++step_count < 10) return true;
+    backend.accounts[kWildcardUser].grants = {
+        {.kind = ResourceKind::kTransactionalId, .right = Right::kDescribe, .is_denied = true}};
+    ++backend.generation;
+    return false;
+  });
+  const std::size_t count = reader.receive_response<ListTransactionsRequest>().transactions.size();
+  EXPECT_GT(count, 0);
+  EXPECT_LT(count, kIdCount / 10);
 }
 
 }  // namespace
