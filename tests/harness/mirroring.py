@@ -25,13 +25,19 @@ def get_refusal(source, target, *arguments):
     return run_mirror(source, target, *arguments, expected_status=1).stderr
 
 
-def run_interrupted_mirror(source, target, *arguments):
-    """Like a mirror that is killed after an append, it leaves the stored progress behind."""
+@contextlib.contextmanager
+def keep_stored_progress(target):
+    """A mirror that runs in the block leaves its progress behind, as if it had been killed."""
     partition = TopicPartition(TOPIC, 0)
     with open_consumer(target, group_id="vrlog-mirror") as consumer:
         progress = consumer.committed(partition, metadata=True)
-        run_mirror(source, target, *arguments)
+        yield
         consumer.commit({partition: progress})
+
+
+def run_interrupted_mirror(source, target, *arguments):
+    with keep_stored_progress(target):
+        run_mirror(source, target, *arguments)
 
 
 def replace_handler(kafka, old_handler, new_handler):

@@ -129,8 +129,10 @@ class MockKafka(socketserver.ThreadingTCPServer):
         if request[1] == 1:
             return header + b"\1\0"
         name = request[19:18 + request[18]].decode()
-        return (header + struct.pack(">Bh", 2, 0) + encode_compact_string(name)
-                + struct.pack(">16s?Bixx", self.topics[name][0].topic_id.bytes, False, 1, 0))
+        logs = self.topics.get(name)
+        return (header + struct.pack(">Bh", 2, 0 if logs else UNKNOWN_TOPIC)
+                + encode_compact_string(name)
+                + struct.pack(">16s?Bixx", logs[0].topic_id.bytes if logs else b"", False, 1, 0))
 
     def encode_share_offsets(self, request: bytes) -> bytes:
         """Answers DescribeShareGroupOffsets version 0 for one short group ID."""

@@ -43,7 +43,11 @@ class KafkaClient {
 
   template <typename Request>
   Result<typename Request::Response> call_any_broker(const Request& request) {
-    return call_broker(addresses_[failure_count_ % addresses_.size()], request);
+    return call_broker(get_any_address(), request);
+  }
+  // It changes with each failed attempt.
+  const io::Address& get_any_address() const {
+    return addresses_[failure_count_ % addresses_.size()];
   }
 
   // Sends all requests at once. Calls on_result with the topic name and each partition of the

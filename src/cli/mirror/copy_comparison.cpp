@@ -6,7 +6,7 @@
 
 #include "base/checksum.h"
 #include "cli/mirror/copy_completion.h"
-#include "cli/mirror/source_reader.h"
+#include "cli/mirror/source_verifier.h"
 
 namespace vrlog::cli {
 namespace {
@@ -220,15 +220,27 @@ class ComparisonPass {
 
 }  // namespace
 
-std::string CopyDifference::describe_difference() const {
-  if (kind == Kind::kRecord)
-    return fmt::format("the source's record at offset={} differs from its copy", offset);
-  if (kind == Kind::kMissingRecord)
-    return fmt::format("the source has a record at offset={}, where the target has none", offset);
-  return fmt::format(
-      "the target has the source's record at offset={}, and the source has neither that record nor "
-      "a later value of its key",
-      offset);
+tl::unexpected<MirrorError> report_difference(const PartitionId& id, CopyDifference difference,
+                                              bool can_miss_tombstone) {
+  const auto [kind, offset] = difference;
+  if (kind == Kind::kRecord) return report_different_record(id, offset);
+  if (kind == Kind::kMissingRecord) {
+    return report_divergence(
+        id, fmt::format("the source has a record at offset={}, where the target has none", offset));
+  }
+  if (!can_miss_tombstone) {
+    return report_divergence(
+        id, fmt::format("the source has no record at offset={}, where it had one", offset));
+  }
+  // It is not stored, because the source can delete that key again.
+  return attach_topic(
+      id.topic,
+      make_error(ErrorCode::kFailedPrecondition,
+                 "{} has missed a tombstone: the source has deleted the key of its record at "
+                 "offset={} more than delete.retention.ms ago, or has lost it. Delete that key in "
+                 "the source again, or run `vrlog topic delete {}` on the target to copy the topic "
+                 "anew",
+                 id.describe_partition(), offset, id.topic));
 }
 
 MirrorResult<CopyComparison> compare_copy(MirrorContext& context, const PartitionId& id,

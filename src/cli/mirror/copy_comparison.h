@@ -19,7 +19,6 @@ struct CopyDifference {
   Kind kind = Kind::kRecord;
   std::int64_t offset = 0;
 
-  std::string describe_difference() const;
   bool operator==(const CopyDifference&) const = default;
 };
 
@@ -28,6 +27,10 @@ struct CopyComparison {
   // The last compared record that both sides have.
   std::optional<RecordIdentity> last_common_record;
 };
+
+// With can_miss_tombstone, a record that only the copy has is taken for a missed deletion.
+tl::unexpected<MirrorError> report_difference(const PartitionId& id, CopyDifference difference,
+                                              bool can_miss_tombstone);
 
 // Reads a partition on both sides. A
 // record that only one side has is no difference if a later one has replaced it. Finding that out

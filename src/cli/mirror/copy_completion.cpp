@@ -36,7 +36,10 @@ MirrorResult<bool> CompletionCheck::is_finished(const PartitionId& id, std::int6
 }
 
 Result<std::int64_t> CompletionCheck::fetch_stable_end(const PartitionId& id) {
-  if (!client_) client_ = TRY(SourceClient::create_client(options_.source_properties));
+  if (!client_) {
+    client_ = TRY(SourceClient::create_client(options_.source_properties));
+    log_ = SourceLog(options_.source_properties, *client_);
+  }
   return TRY(client_->list_offsets({id}, RD_KAFKA_OFFSET_END)).at(id);
 }
 

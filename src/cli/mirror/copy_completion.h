@@ -37,7 +37,7 @@ class CompletionCheck {
   const MirrorOptions& options_;
   std::map<PartitionId, Round> rounds_;
   std::unique_ptr<SourceClient> client_;
-  SourceLog log_{options_.source_properties};
+  SourceLog log_;
 };
 
 }  // namespace vrlog::cli

@@ -63,6 +63,13 @@ Result<std::vector<std::string>> GroupSynchronizer::list_groups(
         .omissions = {"the source lacks ListGroups, so only a group named by --group is copied"}};
   }
   const GroupListing listing = TRY(std::move(result));
+  if (listing.has_unavailable_coordinator) {
+    constexpr std::string_view kProblem =
+        "source: a partition of __consumer_offsets has no leader or has just changed it, so groups "
+        "may be missing";
+    if (!context_.options.should_follow) return make_error(ErrorCode::kUnavailable, "{}", kProblem);
+    context_.status.print_notice(fmt::format("{} until it has one", kProblem));
+  }
   for (const std::string& omission : listing.omissions) report_omission(omission);
   if (!listing.incompleteness_reason.empty() && !context_.options.accepts_hidden_groups) {
     report_omission(listing.incompleteness_reason +

@@ -136,11 +136,9 @@ MirrorResult<> HistoryCheck::resolve_doubt(const PartitionId& id, const CopyProg
                                         "the copy's last record"));
   }
   const CopyComparison comparison = TRY(compare_copy(context_, id, progress));
-  if (const std::optional<CopyDifference>& difference = comparison.difference) {
-    // A missed tombstone causes this too, and the source can delete that key again.
-    if (difference->kind == CopyDifference::Kind::kExtraRecord)
-      return attach_topic(id.topic, make_divergence_error(id, difference->describe_difference()));
-    return report_divergence(id, difference->describe_difference());
+  if (comparison.difference) {
+    return report_difference(id, *comparison.difference,
+                             progress.was_compacted && !doubt.truncation_offset && !has_diverged);
   }
   compared_copies_[id] = {progress.source_offset, comparison.last_common_record};
   anchors.absent_ids.erase(id);

@@ -2,6 +2,7 @@
 
 #include "cli/admin_command.h"
 #include "cli/commands.h"
+#include "cli/mirror/commit_barrier.h"
 #include "cli/mirror/copier_pool.h"
 #include "cli/mirror/group_sync.h"
 #include "cli/mirror/source_properties.h"
@@ -14,6 +15,8 @@ namespace {
 // The retries for one topic block the others, and only a failed session suspends that topic. The
 // next session continues the retries.
 constexpr Duration kMaxSharedRetryDuration = 3s;
+// How long a sync waits for the copiers to reach the source's ends.
+constexpr Duration kMaxCommitWait = 200ms;
 
 // Runs sessions. Each one finds its positions in the target, as a new process would, so a transient
 // error, a crash and a change of the partitions all take the same path.
@@ -33,6 +36,7 @@ class Mirror {
           topics_.remove_promoted_topics().value_or(false))
         continue;
       record_divergence(result.error());
+      if (!result.error().is_restart) commit_barrier_.clear_commits();
       if (abandon_failed_topic(result.error().topic, error)) continue;
       if (!result.error().is_restart) {
         context_.status.set_problem(TRY(describe_transient_error(error)));
@@ -146,12 +150,12 @@ class Mirror {
     TRY(choose_codecs(topics, positions));
     CopierPool copiers;
     TRY(copiers.start_copiers(context_, unconnected_target_, positions));
-    // A following mirror reports no lag until it has also copied the commits.
     if (context_.options.should_follow) return follow_source(copiers, tracker, topics);
     context_.status.set_problem("");
     for (bool is_complete = false; !is_complete;)
       is_complete = TRY(copiers.wait_for_completion(1h));
-    is_finished_ = TRY(sync_metadata(tracker, topics));
+    // Commits that have to wait for further records are copied by the next session.
+    is_finished_ = TRY(sync_metadata(tracker, topics)) && !are_commits_postponed_;
     return {};
   }
 
@@ -193,8 +197,19 @@ class Mirror {
                                           describe_transient_error(is_unchanged.error().reason))));
       if (!is_unchanged && suspend_session_topics(topics))
         watcher.emplace(create_prober(), topics_.get_suspended_names());
-      TRY(copiers.wait_for_completion(context_.options.sync_interval));
+      TRY(wait_for_next_sync(copiers, is_unchanged && are_commits_postponed_));
     }
+    return {};
+  }
+
+  MirrorResult<> wait_for_next_sync(CopierPool& copiers, bool awaits_commits) {
+    const Duration interval = context_.options.sync_interval;
+    const MonotonicTime deadline = std::chrono::steady_clock::now() + interval;
+    do {
+      TRY(copiers.wait_for_completion(awaits_commits ? std::min<Duration>(interval, 50ms)
+                                                     : interval));
+    } while (awaits_commits && !commit_barrier_.has_admissible_commits() &&
+             std::chrono::steady_clock::now() < deadline);
     return {};
   }
 
@@ -228,9 +243,18 @@ class Mirror {
       return false;
     Result<SourceCommits> commits = groups_.fetch_source_commits(topics);
     TRY(tracker.update_progress(topics));
+    std::optional<SourceCommits> admitted;
+    if (commits) {
+      admitted = commit_barrier_.admit_commits(
+          *std::move(commits), tracker.get_source_ends(),
+          context_.options.should_follow ? kMaxCommitWait : Duration::zero());
+    }
     if (TRY(sync_topics(tracker)) != topics) return false;
-    const SourceCommits fetched = TRY(std::move(commits));
-    TRY(groups_.sync_groups(topics, fetched, tracker.get_progress()));
+    if (!commits) return tl::unexpected(commits.error());
+    are_commits_postponed_ = !admitted;
+    if (!admitted) return true;
+    TRY(groups_.sync_groups(topics, *admitted, tracker.get_progress()));
+    context_.status.record_first_commits();
     return true;
   }
 
@@ -241,6 +265,9 @@ class Mirror {
   TargetCluster unconnected_target_ = context_.target;
   TopicSynchronizer topics_{context_};
   GroupSynchronizer groups_{context_};
+  CommitBarrier commit_barrier_{context_.status};
+  // The last sync_metadata has copied no commits, because the copy lacked records.
+  bool are_commits_postponed_ = false;
   // As of the start of the session.
   decltype(MirrorContext::promotion_counts) promotion_counts_;
   decltype(MirrorContext::target_topic_ids) target_topic_ids_;

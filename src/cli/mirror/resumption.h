@@ -45,6 +45,7 @@ class ProgressTracker {
   MirrorResult<> update_progress(const TopicSizes& topics);
   const ProgressMap& get_progress() const { return progress_; }
   const OffsetMap& get_source_starts() const { return source_starts_; }
+  const OffsetMap& get_source_ends() const { return source_ends_; }
   ProtectedLimits list_protected_limits() const;
 
  private:

@@ -233,6 +233,13 @@ Result<partition::Compression> SourceClient::fetch_batch_codec(const PartitionId
                              kSourceTimeoutMs * 1ms);
 }
 
+std::vector<io::Address> SourceClient::list_broker_addresses() const {
+  std::vector<io::Address> addresses;
+  for (const auto& [id, address] : brokers_)
+    addresses.insert(id == responder_id_ ? addresses.begin() : addresses.end(), address);
+  return addresses;
+}
+
 std::string SourceClient::get_cluster_id() const {
   char* const text = rdkafka::rd_kafka_clusterid(get_handle(), 0);
   std::string cluster_id = text == nullptr ? "" : text;

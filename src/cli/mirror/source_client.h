@@ -40,6 +40,8 @@ class SourceClient {
   Result<partition::Compression> fetch_batch_codec(const PartitionId& id, std::int64_t offset);
   // Returns the brokers of the last fetch_partition_count that got a response, by ID.
   const std::map<std::int32_t, io::Address>& get_brokers() const { return brokers_; }
+  // Returns their addresses, starting with the broker that has answered.
+  std::vector<io::Address> list_broker_addresses() const;
   // Returns an empty string if the source has sent none.
   std::string get_cluster_id() const;
   // position is RD_KAFKA_OFFSET_BEGINNING or RD_KAFKA_OFFSET_END.

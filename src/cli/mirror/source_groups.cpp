@@ -3,6 +3,7 @@
 #include <random>
 
 #include "cli/kafka/coordinator.h"
+#include "cli/mirror/group_coordinators.h"
 #include "cli/mirror/rdkafka_groups.h"
 #include "cli/mirror/share_offsets.h"
 #include "cli/mirror/source_client.h"
@@ -46,6 +47,7 @@ class ProtocolGroups final : public SourceGroups {
     GroupListing listing;
     TRY(run_with_retries([&]() -> Result<> {
       listing = {};
+      const GroupCoordinators::Leaders leaders = TRY(offset_partitions_.fetch_leaders(client_));
       for (const io::Address& address : TRY(client_.list_brokers())) {
         const auto response = TRY(client_.call_broker(address, protocol::ListGroupsRequest{}));
         TRY(check_kafka_error(response.error, fmt::format("ListGroups of {}", address)));
@@ -54,6 +56,9 @@ class ProtocolGroups final : public SourceGroups {
           TRY(add_group(group, ids, listing));
         }
       }
+      listing.has_unavailable_coordinator =
+          std::ranges::count(leaders, -1) > 0 ||
+          leaders != TRY(offset_partitions_.fetch_leaders(client_));
       if (!incompleteness_reason_) incompleteness_reason_ = TRY(probe_rights(listing));
       return {};
     }));
@@ -194,6 +199,7 @@ class ProtocolGroups final : public SourceGroups {
   }
 
   KafkaClient client_;
+  GroupCoordinators offset_partitions_;
   // A broker that lists a group is its coordinator, or one that forwards to it.
   std::map<std::string, io::Address> coordinators_;
   bool is_cache_stale_ = false;

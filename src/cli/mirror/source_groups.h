@@ -16,6 +16,8 @@ struct GroupListing {
   std::vector<std::string> omissions;
   // Why the source may have groups that it has not listed. Empty if nothing indicates that.
   std::string incompleteness_reason;
+  // A coordinator was missing or has moved, so a later listing can have more groups.
+  bool has_unavailable_coordinator = false;
 };
 
 // Reads the source's consumer groups. Its errors are those of SourceClient.

@@ -1,24 +1,27 @@
 #include "cli/mirror/source_log.h"
 
-#include "cli/mirror/source_client.h"
 #include "cli/mirror/source_properties.h"
 #include "kafka/protocol/fetch.h"
-#include "node/config/values.h"
 #include "storage/segment/batch_view.h"
 
 namespace vrlog::cli {
 
-SourceLog::SourceLog(const Properties& source_properties) {
-  const Result<KafkaCredentials> credentials = convert_to_credentials(source_properties);
-  const auto addresses = node::parse_addresses(source_properties.at(kBootstrapProperty));
-  if (credentials && addresses) client_.emplace(*addresses, *credentials, kSourceTimeoutMs * 1ms);
+SourceLog::SourceLog(const Properties& source_properties, SourceClient& source) : source_(&source) {
+  if (const auto credentials = convert_to_credentials(source_properties))
+    credentials_ = *credentials;
 }
 
 template <typename Request, typename Response, typename Query>
 Result<std::map<PartitionId, Response>> SourceLog::query_leaders(
     const std::map<PartitionId, Query>& queries) {
   std::map<PartitionId, Response> responses;
-  if (!client_ || queries.empty()) return responses;
+  if (!credentials_ || queries.empty()) return responses;
+  if (!client_) {
+    TRY(source_->fetch_partition_count(queries.begin()->first.topic));
+    if (source_->get_brokers().empty())
+      return make_error(ErrorCode::kUnavailable, "source: its metadata names no broker");
+    client_.emplace(source_->list_broker_addresses(), *credentials_, kSourceTimeoutMs * 1ms);
+  }
   KafkaClient& client = *client_;
   const Result<> result = client.run_with_retries([&]() -> Result<> {
     if (!has_checked_support_) TRY(client.call_any_broker(protocol::OffsetForLeaderEpochRequest{}));
@@ -40,7 +43,7 @@ Result<std::map<PartitionId, Response>> SourceLog::query_leaders(
   if (result) return responses;
   if (result.error().code != ErrorCode::kUnsupportedVersion)
     return make_error(ErrorCode::kUnavailable, "source: {}", result.error().message);
-  client_.reset();
+  credentials_.reset();
   return std::map<PartitionId, Response>();
 }
 

@@ -1,8 +1,7 @@
 #pragma once
 
 #include "cli/kafka/client.h"
-#include "cli/mirror/options.h"
-#include "cli/mirror/partition_id.h"
+#include "cli/mirror/source_client.h"
 #include "kafka/protocol/offsets.h"
 
 namespace vrlog::cli {
@@ -11,13 +10,14 @@ using EpochMap = std::map<PartitionId, std::int32_t>;
 
 // Reads what librdkafka 2.0 hides of the source's logs: their leader epochs and their batches. Its
 // results are empty if the source refuses or lacks a request, or if only librdkafka can connect.
-// Its errors are kUnavailable.
+// Its errors are those of SourceClient.
 class SourceLog {
  public:
   using EpochEnds = std::map<PartitionId, protocol::EpochEndOffset>;
 
   SourceLog() = default;
-  explicit SourceLog(const Properties& source_properties);
+  // source supplies the first broker, because one of --from may be silent.
+  SourceLog(const Properties& source_properties, SourceClient& source);
 
   // Returns the epoch of each partition's leader.
   Result<EpochMap> fetch_current_epochs(const std::vector<PartitionId>& ids);
@@ -33,6 +33,9 @@ class SourceLog {
   Result<std::map<PartitionId, Response>> query_leaders(
       const std::map<PartitionId, Query>& queries);
 
+  SourceClient* source_ = nullptr;
+  // Absent if the source cannot be asked.
+  std::optional<KafkaCredentials> credentials_;
   std::optional<KafkaClient> client_;
   bool has_checked_support_ = false;
 };

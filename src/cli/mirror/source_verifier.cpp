@@ -19,6 +19,11 @@ tl::unexpected<MirrorError> report_divergence(const PartitionId& id, const std::
   return error;
 }
 
+tl::unexpected<MirrorError> report_different_record(const PartitionId& id, std::int64_t offset) {
+  return report_divergence(
+      id, fmt::format("the source's record at offset={} differs from its copy", offset));
+}
+
 tl::unexpected<Error> make_identification_error(const std::string& topic) {
   return make_error(ErrorCode::kUnavailable, "source: topic {:?} has to be identified again",
                     topic);
@@ -32,7 +37,7 @@ Result<SourceVerifier> SourceVerifier::create_verifier(const MirrorOptions& opti
   verifier.reader_ = TRY(SourceReader::create_reader(std::move(properties), options.timeout));
   verifier.client_ = TRY(SourceClient::create_client(options.source_properties));
   verifier.timeout_ = std::max<Duration>(options.timeout, kSourceTimeoutMs * 1ms);
-  verifier.log_ = SourceLog(options.source_properties);
+  verifier.log_ = SourceLog(options.source_properties, *verifier.client_);
   return verifier;
 }
 
@@ -55,9 +60,7 @@ MirrorResult<VerifiedAnchors> SourceVerifier::verify_records(Anchors expected) {
     } else if (identify_record(chunk.records.front()) == anchor) {
       verified.compared.emplace(id, anchor);
     } else {
-      return report_divergence(id,
-                               fmt::format("the source's record at offset={} differs from its copy",
-                                           anchor.source_offset));
+      return report_different_record(id, anchor.source_offset);
     }
     return {};
   };

@@ -12,6 +12,7 @@ namespace vrlog::cli {
 tl::unexpected<Error> make_divergence_error(const PartitionId& id, const std::string& evidence);
 // For evidence that can disappear from the source, so that the mirror has to store it.
 tl::unexpected<MirrorError> report_divergence(const PartitionId& id, const std::string& evidence);
+tl::unexpected<MirrorError> report_different_record(const PartitionId& id, std::int64_t offset);
 // A transient error, after which all partitions of topic are compared again.
 tl::unexpected<Error> make_identification_error(const std::string& topic);
 // Fails if more is copied than the source has.

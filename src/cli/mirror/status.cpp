@@ -50,6 +50,11 @@ void MirrorStatus::set_problem(std::string problem) {
   problem_ = std::move(problem);
 }
 
+void MirrorStatus::record_first_commits() {
+  const std::scoped_lock lock(mutex_);
+  has_copied_commits_ = true;
+}
+
 void MirrorStatus::print_notice(const std::string& text) {
   const std::scoped_lock lock(mutex_);
   if (notices_.insert(text).second) fmt::print(stderr, "vrlog: {}\n", text);
@@ -89,6 +94,8 @@ Json MirrorStatus::make_report() const {
   const Duration age = std::chrono::steady_clock::now() - source_ends_time_;
   if (problem.empty() && sync_interval_ && age > *sync_interval_ + kMaxSyncDuration)
     problem = fmt::format("the source and the target were last compared {} s ago", age / 1s);
+  if (problem.empty() && sync_interval_ && total_lag == 0 && !has_copied_commits_)
+    problem = "the commits are not copied yet";
   // The source's end may be outdated while there is a problem.
   return {{"copied_record_count", copied_record_count_},
           {"group_count", groups_.size()},

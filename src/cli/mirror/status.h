@@ -33,6 +33,8 @@ class MirrorStatus {
   void remove_topic(const std::string& topic);
   // An empty string means that there is none.
   void set_problem(std::string problem);
+  // From now on, the lag can be 0.
+  void record_first_commits();
   // Prints each distinct text once.
   void print_notice(const std::string& text);
 
@@ -62,6 +64,7 @@ class MirrorStatus {
   std::set<std::string> groups_;
   std::set<std::string> notices_;
   std::string problem_ = "starting";
+  bool has_copied_commits_ = false;
 };
 
 }  // namespace vrlog::cli

@@ -1,7 +1,6 @@
 #include "cli/mirror/tombstone_guard.h"
 
 #include "cli/mirror/copy_comparison.h"
-#include "cli/mirror/source_verifier.h"
 
 namespace vrlog::cli {
 
@@ -43,15 +42,7 @@ MirrorResult<> TombstoneGuard::compare_keys(const PartitionId& id, const CopyPro
   const std::optional<CopyDifference> difference =
       TRY(compare_copy(context_, id, progress)).difference;
   if (!difference) return {};
-  if (difference->kind != CopyDifference::Kind::kExtraRecord)
-    return attach_topic(id.topic, make_divergence_error(id, difference->describe_difference()));
-  return attach_topic(
-      id.topic,
-      make_error(ErrorCode::kFailedPrecondition,
-                 "{} has missed a tombstone: the source has deleted the key of its record at "
-                 "offset={}, and delete.retention.ms has passed. Delete that key in the source "
-                 "again, or run `vrlog topic delete {}` on the target to copy the topic anew",
-                 id.describe_partition(), difference->offset, id.topic));
+  return report_difference(id, *difference, progress.was_compacted);
 }
 
 }  // namespace vrlog::cli

@@ -8,14 +8,17 @@ import pytest
 from kafka.protocol.commit import GroupCoordinatorRequest, OffsetFetchRequest
 from kafka.protocol.types import Int16, Int32, Int64, String
 
+from harness.clients.transactions import create_transactional_producer, write_transaction
+from harness.commands import wait_until
 from harness.current_librdkafka import build_current_librdkafka
 from harness.faults.node_client import define_request
-from harness.mirroring import (TOPIC, get_refusal, read_commit_metadata, read_commits, read_values,
-                               run_mirror, use_rdkafka_groups)
+from harness.mirroring import (TOPIC, Follower, commit_offsets, get_refusal, read_commit_metadata,
+                               read_commits, read_values, replace_handler, run_mirror,
+                               use_rdkafka_groups)
 from harness.mock_kafka import MockLog
 from harness.scenarios.restored_topics import call_until_accepted, make_topic_array
 
-COORDINATOR_NOT_AVAILABLE = 15
+LEADER_NOT_AVAILABLE, COORDINATOR_NOT_AVAILABLE, TOPIC_AUTHORIZATION_FAILED = 5, 15, 29
 
 Latin1CommitRequest = define_request(
     8, 0, {"group": String("latin-1"),
@@ -150,3 +153,71 @@ def test_metadata_with_nul_is_copied_or_reported(kafka, target, tmp_path):
     assert "metadata that contains U+0000" in get_refusal(
         kafka, target, *use_rdkafka_groups(kafka, tmp_path), "--group=audit")
     assert not read_commits(target, "audit")
+
+
+@pytest.mark.bug(2210)
+@pytest.mark.parametrize("is_topic_denied", [False, True])
+def test_coordinator_partition_without_leader_is_reported(kafka, target, is_topic_denied):
+    """Partition 49 of 50 has no leader, which Kafka's ListGroups does not report."""
+    leader_ids = [1] * 49 + [-1]
+
+    def describe_topics(request):
+        *header, topics = kafka.describe_topics(request)
+        if request.topics == ["__consumer_offsets"]:
+            partitions = [(0 if leader_id > 0 else LEADER_NOT_AVAILABLE, index, leader_id, [1], [1])
+                          for index, leader_id in enumerate(leader_ids) if not is_topic_denied]
+            topics = [(TOPIC_AUTHORIZATION_FAILED * is_topic_denied, *request.topics, True,
+                       partitions)]
+        return *header, topics
+
+    def find_coordinator(request):
+        java_hash = functools.reduce(lambda value, byte: (31 * value + byte) % 2**31,
+                                     request.consumer_group.encode(), 0)
+        if leader_ids[java_hash % len(leader_ids)] < 0:
+            return COORDINATOR_NOT_AVAILABLE, -1, "", -1
+        return 0, *kafka.broker
+
+    kafka.has_topic_ids = False
+    replace_handler(kafka, kafka.describe_topics, describe_topics)
+    kafka.handlers[GroupCoordinatorRequest[0]] = find_coordinator
+    assert "__consumer_offsets has no leader" in get_refusal(kafka, target, "--timeout=2s")
+    leader_ids[-1] = 1
+    run_mirror(kafka, target)
+    assert read_commits(target, "billing") == {0: 3}
+
+
+@pytest.mark.bug(2212)
+def test_follower_copies_no_commit_before_the_records_of_other_topics(source, target):
+    for topic in (TOPIC, "output"):
+        source.create_topic(topic, 1, 1)
+    source.produce_lines(TOPIC, ["a", "b"])
+    commit_offsets(source, "billing", {0: 1})
+    with Follower(source, target, "--topic=output") as follower:
+        follower.wait_for_report(lambda report: report["lag"] == 0)
+        producer = create_transactional_producer(source.bootstrap, "stalled")
+        write_transaction(producer, "output", ["open"], is_committed=None)
+        source.produce_lines("output", ["result"])
+        commit_offsets(source, "billing", {0: 2})
+        # Each sync copies this setting before the commits.
+        for value in ("1000000", "2000000"):
+            source.run_admin("topic", "alter", TOPIC, f"--config=segment.ms={value}")
+            wait_until(lambda: value == target.query_admin("topic", "describe", TOPIC)
+                       ["effective_config"]["segment.ms"], "the next sync")
+        assert read_commits(target, "billing") == {0: 1}
+        producer.abort_transaction(60)
+        wait_until(lambda: read_commits(target, "billing") == {0: 2}, "the commit")
+        assert target.consume_lines("output") == ["result"]
+
+
+@pytest.mark.bug(2212)
+def test_run_copies_the_records_that_precede_its_commits(kafka, target):
+    """The source gets a record before each OffsetFetch, and the run still ends."""
+    def fetch_commits(request):
+        kafka.topics["output"][0].append_values([b"result"])
+        return kafka.fetch_commits(request)
+
+    kafka.topics["output"] = [MockLog()]
+    replace_handler(kafka, kafka.fetch_commits, fetch_commits)
+    run_mirror(kafka, target, "--topic=output")
+    assert read_commits(target, "billing")[0] == 3
+    assert target.consume_lines("output") == ["result"]
