@@ -6,7 +6,8 @@
 - **Fix:** Each entry has the offset of its first batch in the response, and the list has that order. A transaction without a batch there has no entry.
   One that has only its marker there keeps an entry, so every abort marker still ends one.
 - **Rejected:** Sorting by the transactions' first offsets. A fetch that starts inside two of them would still admit one aborted record.
-- **Remains:** By its source, KafkaJS takes every record whose key is four zero bytes for an abort marker, and then delivers the rest of an aborted transaction.
-  No list can prevent that; only omitting aborted batches from the response would.
-- **Test:** `Transactions.EachAbortedEntryNamesItsFirstBatchInTheResponse`.
-- **Cost:** One pass over the batch headers of a read that has aborted ranges. Other reads are unchanged.
+- **A second case:** KafkaJS 2.2.4 also takes every record whose key is four zero bytes, such as the integer 0, for an abort marker. It delivered that record and the rest of its
+  transaction, and no list can prevent that. A client that names no software and uses Fetch 11 or lower therefore gets no aborted batch and no list. If the last batch
+  is removed, a marker of no producer takes its offsets, as in a mirror's gap.
+- **Tests:** `Transactions.EachAbortedEntryNamesItsFirstBatchInTheResponse`, `Transactions.FetchOfKafkajsHasNoAbortedBatchAndPassesTheirOffsets`, `test_consumer_skips_aborted_records`.
+- **Cost:** One pass over the batch headers of a read that has aborted ranges, and for those clients one copy of it. Other reads are unchanged.

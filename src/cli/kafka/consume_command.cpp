@@ -2,8 +2,8 @@
 
 #include "cli/commands.h"
 #include "cli/kafka/client.h"
-#include "cli/kafka/committed_filter.h"
 #include "cli/output.h"
+#include "kafka/committed_filter.h"
 #include "kafka/protocol/fetch.h"
 #include "partition/record_batch.h"
 
@@ -161,7 +161,7 @@ class LineConsumer {
       output += '\n';
       --remaining_count_;
     };
-    CommittedFilter filter(response.aborted_transactions);
+    kafka::CommittedFilter filter(response.aborted_transactions);
     for (Bytes rest = response.records; const auto batch = storage::take_batch(rest);) {
       if (filter.admit_batch(*batch))
         TRY(partition::for_each_record(batch->get_bytes(), print_record));

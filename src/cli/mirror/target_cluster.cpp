@@ -1,7 +1,7 @@
 #include "cli/mirror/target_cluster.h"
 
-#include "cli/kafka/committed_filter.h"
 #include "cli/kafka/offset_commits.h"
+#include "kafka/committed_filter.h"
 #include "kafka/protocol/fetch.h"
 #include "kafka/protocol/offsets.h"
 
@@ -126,7 +126,7 @@ Result<std::int64_t> TargetCluster::visit_records(
                       "{} of the target has no batch at offset={}, or an open transaction",
                       id.describe_partition(), range.start);
   }
-  CommittedFilter filter(response.aborted_transactions);
+  kafka::CommittedFilter filter(response.aborted_transactions);
   Bytes rest = response.records;
   std::int64_t offset = range.start;
   for (std::optional<storage::BatchView> batch;

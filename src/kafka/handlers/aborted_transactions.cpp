@@ -2,6 +2,9 @@
 
 #include <set>
 
+#include "kafka/committed_filter.h"
+#include "partition/mirrored_batches.h"
+
 namespace vrlog::kafka {
 
 bool append_aborted_transactions(Bytes batches, std::span<const partition::AbortedRange> ranges,
@@ -24,6 +27,25 @@ bool append_aborted_transactions(Bytes batches, std::span<const partition::Abort
     if (batch->is_marker()) open_producer_ids.erase(producer_id);
   }
   return open_producer_ids.empty();
+}
+
+void remove_aborted_batches(protocol::FetchPartitionResponse& result) {
+  if (result.aborted_transactions.empty()) return;
+  CommittedFilter filter(std::exchange(result.aborted_transactions, {}));
+  BufferBuilder output(result.records.size());
+  for (Bytes rest = result.records; const auto batch = storage::take_batch(rest);) {
+    if (filter.admit_batch(*batch) || batch->is_marker()) {
+      output.append(batch->get_bytes());
+    } else if (rest.empty()) {
+      // The consumer's position must pass the removed batches.
+      const Buffer gap =
+          partition::make_gap_batch(batch->get_base_offset(), batch->get_end_offset());
+      output.append(gap);
+      storage::batch_field::PartitionLeaderEpoch::store(
+          MutableBytes(output).last(gap.size()).data(), batch->get_leader_epoch().value);
+    }
+  }
+  result.records = output.finish();
 }
 
 }  // namespace vrlog::kafka

@@ -18,4 +18,8 @@ namespace vrlog::kafka {
 bool append_aborted_transactions(Bytes batches, std::span<const partition::AbortedRange> ranges,
                                  std::vector<protocol::AbortedTransaction>& entries);
 
+// Removes the aborted batches from result, and with them its list of aborted transactions. KafkaJS
+// needs that, because it takes each record whose key is four zero bytes for an abort marker.
+void remove_aborted_batches(protocol::FetchPartitionResponse& result);
+
 }  // namespace vrlog::kafka

@@ -19,6 +19,7 @@ namespace {
 using namespace protocol;
 
 constexpr ApiVersion kFirstReadReplicaVersion = 11;
+constexpr ApiVersion kLastKafkajsVersion = 11;
 constexpr std::int32_t kMaxWaitMs = 60'000;
 // Partitions wait this much longer than the client asked, so that the connection's later Fetch
 // requests can adopt the waits. It also bounds the age of a reported log start offset.
@@ -461,6 +462,9 @@ class FetchOperation final : public FetchWaits::Listener,
       cursor.result->records = batches.slice(0, size);
       call_->get_connection().record_traffic(cursor.group, {.fetched_bytes = size});
       start_next_wait(cursor);
+      if (call_->frame.version <= kLastKafkajsVersion &&
+          !call_->get_connection().get_hints().has_software_name())
+        remove_aborted_batches(*cursor.result);
     }
     context_.statistics.fetched_byte_count += response_size;
     if (is_long_poll() && response_size > 0 && response_size <= kMaxUnbudgetedSize &&

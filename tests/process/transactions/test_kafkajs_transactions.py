@@ -1,8 +1,9 @@
-"""KafkaJS does not retry AddOffsetsToTxn, so the application gets each of its errors."""
+"""KafkaJS does not retry AddOffsetsToTxn, and has its own filter of aborted records."""
 
 import pytest
 
 from harness.clients.kafka_clients import Driver, build_driver
+from harness.clients.transactions import create_transactional_producer, write_transaction
 from harness.symptoms import check_symptom
 
 # The transaction continues when the input ends.
@@ -26,6 +27,19 @@ const { Kafka } = require("kafkajs");
   await producer.disconnect();
 })();
 """
+# With maxBytesPerPartition=1, each response has one batch.
+CONSUMER_PROGRAM = """
+const { Kafka } = require("kafkajs");
+(async () => {
+  const consumer = new Kafka({ brokers: [process.argv[1]], logLevel: 0, connectionTimeout: 20000 })
+    .consumer({ groupId: process.argv[2], maxBytesPerPartition: Number(process.argv[2]) });
+  await consumer.connect();
+  await consumer.subscribe({ topic: "events", fromBeginning: true });
+  await consumer.run({ eachMessage: async ({ message }) => {
+    console.log(JSON.stringify({ kind: "record", value: `${message.value}` }));
+  } });
+})();
+"""
 
 
 @pytest.mark.parametrize("is_restarted", [
@@ -45,3 +59,25 @@ def test_transaction_continues_on_new_connection(start_fault_cluster, driver_bui
     assert producer.finish_process() == 0
     with check_symptom():
         assert [event["message"] for event in producer.get_events("failed")] == []
+
+
+@pytest.mark.bug(2205)
+def test_consumer_skips_aborted_records(start_fault_cluster, driver_build_directory, request):
+    build_driver("kafkajs", driver_build_directory)
+    cluster = start_fault_cluster(1, 1, 1)
+    outer, inner = (create_transactional_producer(cluster.bootstrap, name)
+                    for name in ("outer", "inner"))
+    write_transaction(outer, "events", ["aborted"], is_committed=None)
+    write_transaction(inner, "events", ["aborted"], is_committed=False)
+    for key in (bytes(4), None):
+        outer.produce("events", "aborted", key, partition=0)
+    write_transaction(inner, "events", ["first"])
+    assert outer.flush(60) == 0
+    outer.abort_transaction(60)
+    write_transaction(outer, "events", ["last"])
+    for max_size in (1, 1 << 20):
+        consumer = Driver(["node", "-e", CONSUMER_PROGRAM, cluster.bootstrap, str(max_size)],
+                          {"NODE_PATH": str(driver_build_directory / "node_modules")})
+        request.addfinalizer(consumer.kill_process)
+        consumer.wait_for_events("record", 2)
+        assert [event["value"] for event in consumer.get_events("record")] == ["first", "last"]

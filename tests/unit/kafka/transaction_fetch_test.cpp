@@ -73,5 +73,31 @@ TEST_F(Transactions, EachAbortedEntryNamesItsFirstBatchInTheResponse) {
   EXPECT_THAT(list_aborted(1, /*max_bytes=*/1), ElementsAre(FieldsAre(inner_id, 1)));
 }
 
+// Bug 2205. KafkaJS takes an aborted record whose key is four zero bytes for the abort marker.
+TEST_F(Transactions, FetchOfKafkajsHasNoAbortedBatchAndPassesTheirOffsets) {
+  constexpr ApiVersion kKafkajsVersion = 11;
+  OtherProducer other(*this, "other");
+  for (const bool is_commit : {false, true, false, true}) {
+    ASSERT_EQ(producer.write_record(0, is_commit ? "a" : "aborted"), kNoError);
+    ASSERT_EQ(other.write_record(0, is_commit ? "aborted" : "b"), kNoError);
+    ASSERT_EQ(producer.write_record(0, is_commit ? "c" : "aborted"), kNoError);
+    ASSERT_EQ(other.send_with_retry(other.make_end(!is_commit)), kNoError);
+    ASSERT_EQ(producer.send_with_retry(producer.make_end(is_commit)), kNoError);
+  }
+  ASSERT_EQ(get_stable_offset(0), 20);
+  for (const std::int32_t max_bytes : {1, 250, 1 << 20}) {
+    Values values;
+    for (std::int64_t offset = 0; offset < 20;) {
+      const auto response = get_first_partition(
+          reader.call_broker(make_fetch(0, offset, max_bytes), kKafkajsVersion));
+      EXPECT_THAT(response.aborted_transactions, testing::IsEmpty());
+      const std::int64_t end_offset = add_committed_values(response, values);
+      ASSERT_GT(end_offset, std::exchange(offset, end_offset));
+      EXPECT_EQ(storage::BatchView(response.records).get_leader_epoch(), LeaderEpoch{1});
+    }
+    EXPECT_THAT(values, ElementsAre("b", "a", "c", "b", "a", "c")) << max_bytes;
+  }
+}
+
 }  // namespace
 }  // namespace vrlog::kafka

@@ -5,12 +5,12 @@
 #include "kafka/protocol/fetch.h"
 #include "storage/segment/batch_view.h"
 
-namespace vrlog::cli {
+namespace vrlog::kafka {
 
 // Selects the batches of one read_committed response that an application may see.
 class CommittedFilter {
  public:
-  explicit CommittedFilter(const std::vector<kafka::protocol::AbortedTransaction>& transactions) {
+  explicit CommittedFilter(const std::vector<protocol::AbortedTransaction>& transactions) {
     for (const auto& aborted : transactions)
       first_offsets_.emplace(aborted.producer_id, Offset{aborted.first_offset});
   }
@@ -32,4 +32,4 @@ class CommittedFilter {
   std::set<std::pair<std::int64_t, Offset>> first_offsets_;
 };
 
-}  // namespace vrlog::cli
+}  // namespace vrlog::kafka
