@@ -31,7 +31,8 @@ Json encode_base64(std::optional<std::string_view> bytes) {
   return bytes ? Json(absl::Base64Escape(std::string(*bytes))) : Json();
 }
 
-Result<> print_batch(storage::BatchView batch, bool is_committed) {
+// Compaction keeps only the records of committed transactions, and no marker decides them.
+Result<> print_batch(storage::BatchView batch, bool is_committed, bool is_compacted) {
   if (batch.is_marker()) {
     const bool is_abort = TRY(partition::parse_marker(batch)) == partition::Decision::kAbort;
     print_line({{"type", is_abort ? "abort" : "commit"},
@@ -52,13 +53,14 @@ Result<> print_batch(storage::BatchView batch, bool is_committed) {
                {"key", encode_base64(record.key)},
                {"value", encode_base64(record.value)},
                {"headers", headers}});
-    if (batch.is_transactional()) line["producer_id"] = batch.get_producer_id();
+    if (batch.is_transactional() && !is_compacted) line["producer_id"] = batch.get_producer_id();
     print_line(line);
   });
 }
 
-Result<> print_records(Bytes batches, bool is_committed) {
-  while (const auto batch = storage::take_batch(batches)) TRY(print_batch(*batch, is_committed));
+Result<> print_records(Bytes batches, bool is_committed, bool is_compacted = false) {
+  while (const auto batch = storage::take_batch(batches))
+    TRY(print_batch(*batch, is_committed, is_compacted));
   return {};
 }
 
@@ -97,7 +99,8 @@ class RecordPrinter {
     io::Disk& disk = io::get_linux_disk();
     const std::vector<storage::ListedSegment> segments =
         TRY(storage::list_segments(disk, directory));
-    TRY(print_range_files(directory, group));
+    TRY(print_range_files(directory, group,
+                          segments.empty() ? Offset{INT64_MAX} : segments.front().base_offset));
     if (!segments.empty() && !position_) position_ = segments.front().base_offset;
     storage::SalvageReader reader(directory, group);
     while (position_) {
@@ -142,20 +145,19 @@ class RecordPrinter {
   }
 
  private:
-  Result<> print_range_files(const std::string& directory, GroupId group) {
+  Result<> print_range_files(const std::string& directory, GroupId group, Offset segment_start) {
     io::Disk& disk = io::get_linux_disk();
-    const auto files = TRY(storage::list_newest_range_files(disk, directory));
-    if (files.empty()) return {};
-    print_line({{"type", "compacted"},
-                {"start_offset", files.front().start.value},
-                {"end_offset", files.back().end.value}});
-    for (position_ = files.front().start; position_ < files.back().end;) {
-      const auto range =
-          TRY(storage::salvage_range_files(disk, directory, group, files, *position_));
+    const storage::RecordInventory inventory = TRY(storage::scan_record_inventory(disk, directory));
+    if (inventory.stored_files.empty()) return {};
+    const Offset start = inventory.find_stored_start().value();
+    const Offset end = inventory.find_stored_end().value();
+    print_line({{"type", "compacted"}, {"start_offset", start.value}, {"end_offset", end.value}});
+    storage::InventoryReader reader(directory, group, inventory);
+    for (position_ = std::min(start, segment_start); position_ < end;) {
+      const storage::SalvagedRange range = TRY(reader.read_range(disk, {*position_, end}));
       if (range.damage_end) skip_to_offset(*range.damage_end);
-      TRY(print_records(range.batches, true));
-      position_ = range.batches.empty() ? range.damage_end.value_or(files.back().end)
-                                        : storage::find_end_offset(range.batches);
+      TRY(print_records(range.batches, true, range.compacted_end > *position_));
+      position_ = range.get_end();
     }
     return {};
   }

@@ -153,7 +153,8 @@ Buffer SurvivorReader::accept_batches(const ReplicaRead& read) {
     end = std::max(position_, std::min(end, read.compacted_end));
     removed_count_ += end - std::exchange(position_, end);
   };
-  if (position_ < std::max(compacted_end_, read.compacted_end)) revisions_.insert(read.revision);
+  compacted_end_ = std::max(compacted_end_, read.compacted_end);
+  if (position_ < compacted_end_) revisions_.insert(read.revision);
   last_compacted_end_ = read.compacted_end;
   BufferBuilder accepted(read.batches.size());
   Bytes rest = read.batches;

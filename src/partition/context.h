@@ -22,7 +22,7 @@ struct Context {
   storage::SegmentLog segments;
   TopicConfig config{.retention_ms = -1};
   PartitionState state;
-  RangeFileStore ranges{group, segments.get_table().get_directory(), state.log, cache, host};
+  RangeFileStore ranges{segments, state.log, cache, host};
   RecordReader records{segments, ranges, state.log};
   PartitionStatistics statistics;
   // While leading, the time of clock at which the log time would have been zero.

@@ -165,6 +165,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
   void start_leading() override {
     context_.log_time_origin = context_.clock.get_monotonic_time() - (log_.log_time.value * 1ms);
     append_handler_.start_leading();
+    context_.ranges.start_leading();
     compactor_.start_leading();
   }
 
@@ -248,7 +249,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     for (const auto& [layout, start] : log_.layouts)
       segments_.get_recovery().restore_lost_segment(start, layout);
     segments_.get_recovery().verify_suspected_ranges();
-    context_.ranges.handle_state_change();
+    context_.ranges.handle_snapshot();
     if (segments_.get_retention().has_expired_segments() || may_need_trim())
       context_.host.request_checkpoint();
   }

@@ -4,8 +4,10 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "partition/compaction/range_rebuilder.h"
 #include "storage/file_queue.h"
 #include "storage/files.h"
+#include "storage/segment/block_combination.h"
 
 namespace vrlog::partition {
 namespace {
@@ -16,19 +18,18 @@ using storage::RangeFileRead;
 
 constexpr std::size_t kMaxIndexCount = 8;
 constexpr std::size_t kVerificationStepSize = std::size_t{2} << 20U;
+// As for the damaged bytes of a segment.
+constexpr std::size_t kMaxDamagedReadSize = std::size_t{4} << 20U;
 
 }  // namespace
 
 Result<> RangeFileStore::open_files() {
   const auto files = TRY(storage::list_range_files(cache_.get_loop().get_disk(), directory_));
-  for (const auto& [file, is_complete] : files) {
-    known_files_.insert(file);
-    if (is_complete) intact_files_.insert(file);
+  using enum RangeInventory::FileState;
+  for (const auto& [file, is_complete, has_damage_marker] : files) {
+    const auto complete_state = has_damage_marker ? kDamaged : kIntact;
+    inventory_.add_found_file(file, is_complete ? complete_state : kIncomplete);
   }
-  const auto newest = std::ranges::max_element(intact_files_, {}, [](const RangeFile& file) {
-    return std::pair(file.revision, file.leader_epoch);
-  });
-  if (newest != intact_files_.end()) last_found_file_ = *newest;
   return {};
 }
 
@@ -50,60 +51,97 @@ io::DiskQueue& RangeFileStore::get_write_queue() {
 }
 
 void RangeFileStore::handle_state_change() {
+  inventory_.handle_applied_change();
+  handle_inventory_change();
+}
+
+// A boot has loaded a durable checkpoint. A state transfer has deleted the same files already.
+void RangeFileStore::handle_snapshot() {
+  handle_state_change();
+  inventory_.start_checkpoint();
+  inventory_.finish_checkpoint();
+}
+
+void RangeFileStore::start_leading() {
+  inventory_.forget_donor_ranges();
+  handle_inventory_change();
+}
+
+void RangeFileStore::handle_inventory_change() {
   const bool had_missing_file = has_missing_file();
-  missing_files_ = list_files();
-  std::erase_if(missing_files_, std::bind_front(&RangeFileStore::has_file, this));
-  obsolete_files_.clear();
-  std::ranges::copy_if(known_files_, std::back_inserter(obsolete_files_),
-                       std::bind_front(&RangeFileStore::is_obsolete, this));
-  if (!obsolete_files_.empty()) host_.request_checkpoint();
+  inventory_.update_absent_files();
+  segments_.get_retention().set_deletion_limit(inventory_.find_kept_segment_start());
+  if (inventory_.needs_checkpoint()) host_.request_checkpoint();
   if (had_missing_file || has_missing_file()) host_.request_repair();
 }
 
 void RangeFileStore::handle_checkpoint_durable() {
-  for (const RangeFile& file : std::exchange(releasable_files_, {})) {
-    if (is_obsolete(file)) discard_file(file);
-  }
+  inventory_.finish_checkpoint();
+  delete_replaced_files();
+}
+
+bool RangeFileStore::adopt_donor_ranges(vsr::CommittedRanges ranges) {
+  const bool is_adopted = inventory_.adopt_donor_ranges(std::move(ranges));
+  handle_inventory_change();
+  delete_replaced_files();
+  return is_adopted;
+}
+
+void RangeFileStore::sync_replaced_records(Task on_synced) {
+  segments_.sync_batches([this, on_synced = std::move(on_synced)]() mutable {
+    cache_.get_loop().defer_task(lifetime_.guard_callback(std::move(on_synced)));
+  });
+}
+
+void RangeFileStore::delete_replaced_files() {
+  for (const RangeFile& file : inventory_.list_deletable_files()) discard_file(file);
+}
+
+Result<> RangeFileStore::check_offer(const RangeFile& file) const {
+  if (inventory_.is_replaced_by_donor(file))
+    return make_error(ErrorCode::kUnavailable, "revision={} is replaced already", file.revision);
+  const storage::SegmentTable& table = segments_.get_table();
+  const std::optional<Offset> kept_start = inventory_.find_kept_segment_start();
+  if (!kept_start || file.start <= *kept_start || file.start >= table.get_end()) return {};
+  return make_error(ErrorCode::kUnavailable, "it first needs the compacted records at offset={}",
+                    *kept_start);
 }
 
 void RangeFileStore::discard_file(const RangeFile& file) {
   if (is_closed_) return;
-  known_files_.erase(file);
-  intact_files_.erase(file);
-  std::erase(obsolete_files_, file);
+  inventory_.remove_file(file);
   // The next boot finds a file whose removal has failed or was not durable.
   get_write_queue().submit_job(
       [name = make_name(file)](io::Disk& disk) -> Result<> {
         TRY(storage::remove_tree(disk, name.get_copy_path()));
-        return storage::remove_tree(disk, name.get_path());
+        TRY(storage::remove_tree(disk, name.get_path()));
+        return storage::remove_tree(disk, name.get_damage_marker_path());
       },
       [](const Result<>& /*removed*/) {});
 }
 
-std::uint64_t RangeFileStore::get_stored_size() const {
-  std::uint64_t size = 0;
-  for (const RangeFile& file : intact_files_) size += file.size;
-  return size;
-}
-
-std::vector<RangeFile> RangeFileStore::list_files() const {
-  std::vector<RangeFile> files(log_.compaction.ranges.size());
-  std::ranges::transform(log_.compaction.ranges, files.begin(), &CompactedRange::file);
-  return files;
-}
-
-bool RangeFileStore::is_obsolete(const RangeFile& file) const {
-  return file.end <= log_.start_offset ||
-         (file.revision <= log_.compaction.revision && !log_.compaction.has_file(file));
-}
-
 Error RangeFileStore::report_damage(const RangeFile& file) {
   std::erase_if(indexes_, [&](const CachedIndex& index) { return index.first == file; });
-  if (intact_files_.erase(file) > 0 && !is_obsolete(file)) {
+  const bool was_intact = inventory_.mark_damaged(file);
+  if (is_obsolete(file) || inventory_.is_replaced_by_donor(file)) {
+    return make_error(ErrorCode::kNotFound,
+                      "the file of the compacted offsets [{}, {}) of group={} is replaced",
+                      file.start, file.end, group_)
+        .value();
+  }
+  if (was_intact && !is_closed_) {
     hit_probe<"partition.range_file_damaged">();
     log_warning("event=range_file_damaged group={} path={:?}", group_, make_name(file).get_path());
     ++cache_.get_statistics().damaged_range_count;
-    handle_state_change();
+    // A full disk must not delay the repair.
+    get_write_queue().submit_job(
+        [name = make_name(file)](io::Disk& disk) -> Result<> {
+          TRY(disk.open_file(name.get_damage_marker_path(),
+                             {.is_writable = true, .should_create = true}));
+          return disk.sync_directory(name.directory);
+        },
+        [](const Result<>& /*created*/) {});
+    handle_inventory_change();
   }
   return make_error(ErrorCode::kCorruption, ErrorCause::kDamagedRecords,
                     "the compacted offsets [{}, {}) of group={} are damaged or missing", file.start,
@@ -161,11 +199,73 @@ void RangeFileStore::export_blocks(const RangeFile& file, std::uint64_t position
       });
 }
 
+void RangeFileStore::export_damaged_bytes(const RangeFile& file, std::uint64_t position,
+                                          ReadCallback on_done) {
+  get_read_queue().submit_job(
+      [name = make_name(file), position](io::Disk& disk) {
+        return storage::read_range_bytes(disk, name, std::min(position, name.file.size),
+                                         kMaxDamagedReadSize);
+      },
+      std::move(on_done));
+}
+
+void RangeFileStore::combine_blocks(std::vector<Buffer> copies, ReadCallback on_done) {
+  get_read_queue().submit_job(
+      [copies = std::move(copies), group = group_](io::Disk& /*disk*/) -> Result<Buffer> {
+        if (std::optional<Buffer> block = storage::combine_blocks(copies, group)) return *block;
+        return make_error(ErrorCode::kCorruption, "{} damaged copies restore no block",
+                          copies.size());
+      },
+      std::move(on_done));
+}
+
+// Retention can have entered the file's range before or after the pass.
+void RangeFileStore::rebuild_file(const RangeFile& file, Callback on_done) {
+  auto on_rebuilt = [this, file, on_done = std::move(on_done)](const Result<>& result) mutable {
+    if (result || log_.start_offset <= file.start) return on_done(result);
+    start_rebuild(file, log_.start_offset, std::move(on_done));
+  };
+  sync_replaced_records([this, file, on_rebuilt = std::move(on_rebuilt)]() mutable {
+    start_rebuild(file, file.start, std::move(on_rebuilt));
+  });
+}
+
+void RangeFileStore::start_rebuild(const RangeFile& file, Offset start, Callback on_done) {
+  if (!log_.compaction.has_file(file))
+    return on_done(make_error(ErrorCode::kNotFound, "the file is replaced"));
+  const storage::RecordInventory inventory{list_files(), log_.compaction.end_offset,
+                                           list_stored_files()};
+  continue_rebuild(
+      std::make_shared<RangeRebuilder>(directory_, group_, inventory,
+                                       log_.compaction.list_ranges_from(file.end - 1).front(),
+                                       start, log_.end_offset),
+      [this, file, on_done = std::move(on_done)](Result<Buffer> blocks) mutable {
+        if (!blocks) return on_done(tl::make_unexpected(blocks.error()));
+        import_blocks(file, 0, *std::move(blocks), std::move(on_done));
+      });
+}
+
+void RangeFileStore::continue_rebuild(std::shared_ptr<RangeRebuilder> rebuilder,
+                                      ReadCallback on_done) {
+  if (is_closed_) return;
+  if (!rebuild_queue_)
+    rebuild_queue_ = cache_.get_loop().create_disk_queue(io::DiskPriority::kCompaction);
+  rebuild_queue_->submit_job(
+      [rebuilder](io::Disk& disk) { return rebuilder->advance_rebuild(disk); },
+      [this, rebuilder, on_done = std::move(on_done)](Result<std::optional<Buffer>> step) mutable {
+        if (!step) return on_done(tl::make_unexpected(step.error()));
+        if (*step) return on_done(**std::move(step));
+        continue_rebuild(std::move(rebuilder), std::move(on_done));
+      });
+}
+
 // reserved_disk_size is about twice the space that a full disk has left. Compaction is what frees
-// such a disk, so it may use three quarters of that space. It never makes another disk full.
-std::function<Result<>(io::Disk&, std::uint64_t)> RangeFileStore::make_space_check() const {
+// such a disk, so it may use three quarters of that space. So may a committed file whose
+// predecessors are deleted after it. Nothing else makes a disk full.
+std::function<Result<>(io::Disk&, std::uint64_t)> RangeFileStore::make_space_check(
+    bool frees_space) const {
   const std::uint64_t reserved_size =
-      cache_.get_options().reserved_disk_size / (host_.is_disk_full() ? 8 : 2);
+      cache_.get_options().reserved_disk_size / (frees_space || host_.is_disk_full() ? 8 : 2);
   return [directory = directory_, reserved_size](io::Disk& disk, std::uint64_t size) -> Result<> {
     if (TRY(disk.get_space(directory)).available_bytes >= reserved_size + size) return {};
     return make_error(ErrorCode::kNoSpace, "fewer than {} bytes are available in {}",
@@ -176,10 +276,11 @@ std::function<Result<>(io::Disk&, std::uint64_t)> RangeFileStore::make_space_che
 void RangeFileStore::import_blocks(const RangeFile& file, std::uint64_t position, Buffer blocks,
                                    Callback on_done) {
   if (is_closed_) return;
-  known_files_.insert(file);
+  inventory_.start_import(file);
   const std::size_t size = blocks.size();
   auto write = [name = make_name(file), position, blocks = std::move(blocks),
-                check_space = make_space_check()](io::Disk& disk) -> Result<> {
+                check_space = make_space_check(inventory_.has_predecessor(file))](
+                   io::Disk& disk) -> Result<> {
     const auto write_blocks = [&]() -> Result<> {
       if (position == 0) TRY(storage::sync_segment_directory(disk, name.directory));
       TRY(check_space(disk, name.file.size - std::min(position, name.file.size)));
@@ -189,6 +290,8 @@ void RangeFileStore::import_blocks(const RangeFile& file, std::uint64_t position
     };
     Result<> result = write_blocks();
     if (!result) std::ignore = storage::remove_tree(disk, name.get_copy_path());
+    if (result && position + blocks.size() >= name.file.size)
+      std::ignore = storage::remove_tree(disk, name.get_damage_marker_path());
     return result;
   };
   auto on_written = [this, file, size, is_last = position + size >= file.size,
@@ -198,19 +301,22 @@ void RangeFileStore::import_blocks(const RangeFile& file, std::uint64_t position
       return host_.report_fatal_error(
           {result.error().code, result.error().message, ErrorCause::kStoredFile});
     }
-    // Otherwise the file was discarded during the write.
-    if (result && is_last && known_files_.contains(file)) {
-      intact_files_.insert(file);
-      std::erase_if(indexes_, [&](const CachedIndex& index) { return index.first == file; });
-      // The import has synced the directory.
-      last_found_file_.reset();
-      const bool was_missing = log_.compaction.has_file(file);
-      handle_state_change();
-      if (was_missing) repair_listener_();
-    }
+    if (result && is_last && inventory_.finish_import(file)) handle_import(file);
     on_done(result);
   };
   get_write_queue().submit_job(std::move(write), std::move(on_written));
+}
+
+void RangeFileStore::handle_import(const RangeFile& file) {
+  std::erase_if(indexes_, [&](const CachedIndex& index) { return index.first == file; });
+  const bool has_kept_segments = inventory_.find_kept_segment_start().has_value();
+  handle_inventory_change();
+  delete_replaced_files();
+  if (!log_.compaction.has_file(file)) return;
+  // The next file may need this space, and an idle partition writes no further checkpoint.
+  if (has_kept_segments) segments_.get_retention().delete_expired_segments();
+  segments_.get_trimmer().resume_trim();
+  repair_listener_();
 }
 
 void RangeFileStore::open_scratch_file(Function<void(Result<std::unique_ptr<io::File>>)> on_done) {

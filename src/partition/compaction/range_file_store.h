@@ -3,28 +3,30 @@
 #include <functional>
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "base/lifetime.h"
-#include "partition/partition_state.h"
+#include "partition/compaction/range_inventory.h"
 #include "storage/segment/range_file.h"
-#include "storage/segment/segment_cache.h"
+#include "storage/segment/segment_log.h"
 #include "vsr/state_machine.h"
 
 namespace vrlog::partition {
 
-// The range files in the segment directory of one replica.
+class RangeRebuilder;
+
+// Reads, writes and deletes the range files in the segment directory of one replica, and limits the
+// deletion of its segments, as its RangeInventory decides.
 //
-// A file is deleted only after a durable checkpoint has made it obsolete. One with a revision that
-// the replica has not applied yet stays, because the primary may have counted it toward a majority.
+// A file with a revision that neither the replica nor its donor has applied stays, because the
+// primary may have counted it toward a majority.
 class RangeFileStore final : public vsr::RangeStore {
  public:
   using ReadCallback = Function<void(Result<Buffer>)>;
 
-  RangeFileStore(GroupId group, const std::string& directory, const LogState& log,
-                 storage::SegmentCache& cache, vsr::StateMachineHost& host)
-      : group_(group), directory_(directory), log_(log), cache_(cache), host_(host) {}
+  RangeFileStore(storage::SegmentLog& segments, const LogState& log, storage::SegmentCache& cache,
+                 vsr::StateMachineHost& host)
+      : segments_(segments), log_(log), cache_(cache), host_(host) {}
 
   // Lists the directory, blocking.
   Result<> open_files();
@@ -32,13 +34,16 @@ class RangeFileStore final : public vsr::RangeStore {
   void close_files(Task on_closed);
   // Follows each change of the applied ranges.
   void handle_state_change();
-  void handle_checkpoint_start() { releasable_files_ = obsolete_files_; }
+  // Replaces that call after a snapshot has been loaded.
+  void handle_snapshot();
+  void start_leading();
+  void handle_checkpoint_start() { inventory_.start_checkpoint(); }
   void handle_checkpoint_durable();
   // Runs after each repair.
   void set_repair_listener(Task listener) { repair_listener_ = std::move(listener); }
 
-  bool has_missing_file() const { return !missing_files_.empty(); }
-  std::uint64_t get_stored_size() const;
+  bool has_missing_file() const { return !inventory_.get_missing_files().empty(); }
+  std::uint64_t get_stored_size() const { return inventory_.get_intact_size(); }
 
   // See storage::read_range_batches. Returns kCorruption if the first batch is damaged.
   void read_batches(const format::RangeFile& file, const storage::BatchQuery& query,
@@ -50,18 +55,39 @@ class RangeFileStore final : public vsr::RangeStore {
   // Deletes a file that no command names or will name.
   void discard_file(const format::RangeFile& file);
   // Returns a check for disk jobs, which fails unless size more bytes may be written.
-  std::function<Result<>(io::Disk&, std::uint64_t)> make_space_check() const;
+  std::function<Result<>(io::Disk&, std::uint64_t)> make_space_check(
+      bool frees_space = false) const;
 
-  std::vector<format::RangeFile> list_files() const override;
+  std::vector<format::RangeFile> list_files() const override {
+    return inventory_.list_applied_files();
+  }
   std::pair<Offset, std::uint64_t> get_end_and_revision() const override {
     return {log_.compaction.end_offset, log_.compaction.revision};
   }
-  std::vector<format::RangeFile> list_missing_files() const override { return missing_files_; }
-  bool has_file(const format::RangeFile& file) const override {
-    return intact_files_.contains(file) &&
-           (file != last_found_file_ || log_.compaction.has_file(file));
+  std::vector<format::RangeFile> list_missing_files() const override {
+    return inventory_.get_missing_files();
   }
-  bool is_obsolete(const format::RangeFile& file) const override;
+  bool has_file(const format::RangeFile& file) const override { return inventory_.has_file(file); }
+  bool is_obsolete(const format::RangeFile& file) const override {
+    return inventory_.is_obsolete(file);
+  }
+  bool is_empty() const override { return inventory_.is_empty(); }
+  std::vector<format::RangeFile> list_stored_files() const override {
+    return inventory_.list_complete_files();
+  }
+  std::optional<Offset> find_kept_segment_start() const override {
+    return inventory_.find_kept_segment_start();
+  }
+  Result<> check_offer(const format::RangeFile& file) const override;
+  bool adopt_donor_ranges(vsr::CommittedRanges ranges) override;
+  void sync_replaced_records(Task on_synced) override;
+  void export_damaged_bytes(const format::RangeFile& file, std::uint64_t position,
+                            ReadCallback on_done) override;
+  void combine_blocks(std::vector<Buffer> copies, ReadCallback on_done) override;
+  bool can_rebuild_file(const format::RangeFile& file) const override {
+    return log_.compaction.has_file(file) && inventory_.has_predecessor(file);
+  }
+  void rebuild_file(const format::RangeFile& file, Callback on_done) override;
   void export_blocks(const format::RangeFile& file, std::uint64_t position, std::size_t max_size,
                      ReadCallback on_done) override;
   void import_blocks(const format::RangeFile& file, std::uint64_t position, Buffer blocks,
@@ -80,6 +106,11 @@ class RangeFileStore final : public vsr::RangeStore {
   storage::RangeFileName make_name(const format::RangeFile& file) const {
     return {directory_, group_, file};
   }
+  void handle_inventory_change();
+  void delete_replaced_files();
+  void handle_import(const format::RangeFile& file);
+  void start_rebuild(const format::RangeFile& file, Offset start, Callback on_done);
+  void continue_rebuild(std::shared_ptr<RangeRebuilder> rebuilder, ReadCallback on_done);
   io::DiskQueue& get_read_queue();
   io::DiskQueue& get_write_queue();
   Result<Buffer> accept_read(const format::RangeFile& file, Result<storage::RangeFileRead> read);
@@ -88,26 +119,19 @@ class RangeFileStore final : public vsr::RangeStore {
                      Function<void(Result<Verification>)> on_done);
   void continue_verification(const Verification& start, Callback on_done);
 
-  GroupId group_;
-  const std::string& directory_;
+  storage::SegmentLog& segments_;
+  GroupId group_ = segments_.get_table().get_group();
+  const std::string& directory_ = segments_.get_table().get_directory();
   const LogState& log_;
   storage::SegmentCache& cache_;
   vsr::StateMachineHost& host_;
   Task repair_listener_;
-  // Includes the damaged and the incomplete ones.
-  std::set<format::RangeFile> known_files_;
-  std::set<format::RangeFile> intact_files_;
-  // The previous process may have ended before it synced this name. Unless a command has named the
-  // file already, it counts toward a majority only after another import.
-  std::optional<format::RangeFile> last_found_file_;
-  std::vector<format::RangeFile> missing_files_;
-  std::vector<format::RangeFile> obsolete_files_;
-  // Those that were obsolete when the last checkpoint started.
-  std::vector<format::RangeFile> releasable_files_;
+  RangeInventory inventory_{log_, segments_.get_table()};
   // Oldest first.
   std::vector<CachedIndex> indexes_;
   Verification scrub_;
-  // Both are created by their first job.
+  // Each is created by its first job.
+  std::unique_ptr<io::DiskQueue> rebuild_queue_;
   std::unique_ptr<io::DiskQueue> read_queue_;
   std::unique_ptr<io::DiskQueue> write_queue_;
   bool is_closed_ = false;

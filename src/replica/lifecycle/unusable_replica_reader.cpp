@@ -1,7 +1,6 @@
 #include "replica/lifecycle/unusable_replica_reader.h"
 
 #include "replica/transfer/salvage_source.h"
-#include "storage/segment/range_salvage.h"
 #include "storage/segment/segment_log.h"
 
 namespace vrlog::replica {
@@ -25,12 +24,18 @@ Result<SalvageRecords::Reply> UnusableReplicaReader::read_records(io::Disk& disk
   if (!stored_range_) stored_range_ = TRY(find_stored_range(disk));
   SalvageRecords::Reply reply{*stored_range_, state_.log_view};
   start = std::max(start, reply.stored.start);
-  if (!range_files_.empty()) reply.compacted_end = range_files_.back().end;
+  reply.compacted_end =
+      inventory_reader_.value().get_inventory().find_stored_end().value_or(Offset{});
   if (start < reply.compacted_end) {
-    const storage::SalvagedRange range =
-        TRY(storage::salvage_range_files(disk, segment_directory_, group_, range_files_, start));
-    reply.batches = range.batches;
-    reply.damage_end = range.damage_end;
+    storage::SalvagedRange range =
+        TRY(inventory_reader_.value().read_range(disk, {start, reply.compacted_end}));
+    if (range.damage_end) {
+      SalvageRecords::Reply run;
+      add_stored_batches(TRY(read_stored_batches(disk, start)), {start, *range.damage_end}, run);
+      range.damage_end = std::min(range.damage_end, run.damage_end);
+      range.batches = run.batches;
+    }
+    add_salvaged_range(range, reply);
   } else if (start < reply.stored.end) {
     add_stored_batches(TRY(read_stored_batches(disk, start)), {start, reply.stored.end}, reply);
   } else {
@@ -54,11 +59,12 @@ Result<vsr::OffsetRange> UnusableReplicaReader::find_stored_range(io::Disk& disk
   vsr::OffsetRange range{.end = state_.checkpoint.end_offset};
   if (!segments.empty())
     range = {segments.front().base_offset, std::max(range.end, segments.back().base_offset)};
-  range_files_ = TRY(storage::list_newest_range_files(disk, segment_directory_));
-  if (!range_files_.empty()) {
-    range = {segments.empty() ? range_files_.front().start
-                              : std::min(range.start, range_files_.front().start),
-             std::max(range.end, range_files_.back().end)};
+  const storage::RecordInventory inventory =
+      TRY(storage::scan_record_inventory(disk, segment_directory_));
+  inventory_reader_.emplace(segment_directory_, group_, inventory);
+  if (const std::optional<Offset> start = inventory.find_stored_start()) {
+    range = {segments.empty() ? *start : std::min(range.start, *start),
+             std::max(range.end, inventory.find_stored_end().value())};
   }
   while (true) {
     const Buffer batches = TRY(read_stored_batches(disk, range.end));

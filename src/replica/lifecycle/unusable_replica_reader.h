@@ -3,11 +3,11 @@
 #include "replica/group_type.h"
 #include "replica/history/surviving_log.h"
 #include "replica/transfer/messages.h"
-#include "storage/segment/salvage_reader.h"
+#include "storage/segment/range_salvage.h"
 
 namespace vrlog::replica {
 
-// The records of a partition's replica that cannot run, for salvage: its segments, the batches in
+// The records of a partition's replica that cannot run, for salvage: its files, the batches in
 // the checkpoint log, and the entries of its WAL. One thread at a time may use it.
 class UnusableReplicaReader {
  public:
@@ -31,7 +31,8 @@ class UnusableReplicaReader {
   std::vector<std::pair<storage::OffsetInterval, Buffer>> runs_;
   std::vector<format::Entry> entries_;
   std::optional<vsr::OffsetRange> stored_range_;
-  std::vector<format::RangeFile> range_files_;
+  // Present with stored_range_.
+  std::optional<storage::InventoryReader> inventory_reader_;
 };
 
 }  // namespace vrlog::replica

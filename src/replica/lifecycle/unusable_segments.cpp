@@ -207,10 +207,10 @@ void UnusableSegments::compare_later_records(Offset start) {
     if (local->damage_end) return compare_later_records(*local->damage_end);
     if (local->batches.empty() && start < local->compacted_end)
       return compare_later_records(local->compacted_end);
-    if (local->batches.empty()) return report_verdict(Verdict::kRedundant);
+    if (local->batches.empty()) return check_compacted_records(Verdict::kRedundant);
     const Result<storage::OffsetInterval> sequence = storage::check_batch_sequence(local->batches);
     // The batches of a range file have gaps, so no digest of the primary's records matches them.
-    if (!sequence) return report_verdict(Verdict::kUnverified);
+    if (!sequence) return check_compacted_records(Verdict::kUnverified);
     const storage::OffsetInterval range = *sequence;
     const vsr::RecordDigest digest{{range.start, range.end},
                                    storage::checksum_batches(local->batches, {})};
@@ -223,6 +223,13 @@ void UnusableSegments::compare_later_records(Offset start) {
   queue_->submit_job([reader = salvage_reader_,
                       start](io::Disk& disk) { return reader->read_records(disk, start); },
                      lifetime_->guard_callback(on_read));
+}
+
+void UnusableSegments::check_compacted_records(Verdict verdict) {
+  ranges_.check_primary(primary_, [this, verdict](const Result<bool>& is_redundant) {
+    if (!is_redundant) return handle_read_error(is_redundant.error());
+    *is_redundant ? report_verdict(verdict) : wait_for_primary(Verdict::kUnverified);
+  });
 }
 
 // Records that this build cannot read are kept. Any other error may be temporary.
@@ -261,6 +268,8 @@ void UnusableSegments::serve_call(const CallArguments& arguments, CallCallback o
           on_done(*std::move(reply));
         });
   }
+  if (const auto* read = std::get_if<ReadRangeFile>(&arguments); read != nullptr && salvage_reader_)
+    return ranges_.serve_read(*read, std::move(on_done));
   // The lineage is lost, and the comparison of all records takes its place.
   if (const auto* exchange = std::get_if<ExchangeLineages>(&arguments);
       exchange != nullptr && is_donor_)
@@ -280,6 +289,7 @@ void UnusableSegments::serve_call(const CallArguments& arguments, CallCallback o
 void UnusableSegments::close_segments(Task on_closed) {
   lifetime_.reset();
   verifier_.reset();
+  ranges_.stop_checking();
   permit_.reset();
   is_donor_ = false;
   salvage_reader_.reset();

@@ -5,6 +5,7 @@
 
 #include "replica/history/history_verifier.h"
 #include "replica/lifecycle/lifecycle_facts.h"
+#include "replica/lifecycle/unusable_ranges.h"
 #include "replica/lifecycle/unusable_replica_reader.h"
 #include "replica/replica_context.h"
 #include "storage/segment/segment_log.h"
@@ -14,7 +15,7 @@ namespace vrlog::replica {
 // The segments of a replica whose checkpoint or durable record is lost. Each intact batch is
 // compared with the primary's before the files may be deleted, and so is the rest of its log. While
 // the primary cannot read some of them, and no other differs, these segments are a donor for its
-// repair.
+// repair. UnusableRanges does the same for the offsets that the primary has compacted.
 class UnusableSegments final : storage::SegmentListener {
  public:
   using Verdict = UnusableVerdict;
@@ -62,6 +63,8 @@ class UnusableSegments final : storage::SegmentListener {
   void compare_chunk(Bytes batches, Offset primary_end);
   void compare_log();
   void compare_commit();
+  // Reports verdict if the primary can read the compacted offsets of which this directory has some.
+  void check_compacted_records(Verdict verdict);
   void compare_later_records(Offset start);
   void wait_for_primary(Verdict verdict);
   void handle_read_error(const Error& error);
@@ -81,6 +84,7 @@ class UnusableSegments final : storage::SegmentListener {
   SurvivingLog log_;
   // Absent after close_segments.
   std::optional<HistoryVerifier> verifier_{std::in_place, context_.caller, group_};
+  UnusableRanges ranges_{context_, group_, *queue_};
   // Absent until survey_members has read it.
   std::optional<Offset> readable_end_;
   bool is_reading_end_ = false;

@@ -259,6 +259,8 @@ struct ListRangeFiles {
 // See vsr::RangeStore::export_blocks.
 struct ReadRangeFile {
   static constexpr FormatVersion kFirstVersion = format::RangeFile::kFirstVersion;
+  // As max_size, it selects export_damaged_bytes. Release 1.6.0 sends an intact block or a failure.
+  static constexpr std::uint32_t kDamagedBytes = 0;
 
   struct Reply {
     static constexpr FormatVersion kFirstVersion = ReadRangeFile::kFirstVersion;

@@ -5,44 +5,19 @@
 namespace vrlog::replica {
 
 void RangeCopier::copy_file(const format::RangeFile& file, std::vector<NodeId> donors,
-                            vsr::RangeStore::Callback on_done) {
+                            vsr::RangeStore::Callback on_done, bool should_combine) {
   file_ = file;
   position_ = failure_count_ = 0;
   donors_ = std::move(donors);
+  damaged_donors_.clear();
+  should_combine_ = should_combine;
   on_done_ = std::move(on_done);
   request_blocks();
 }
 
-void RangeCopier::copy_all_files(NodeId donor, vsr::RangeStore::Callback on_done) {
-  auto on_listed = [this, donor, on_done = std::move(on_done)](
-                       Result<std::vector<format::RangeFile>> files) mutable {
-    if (!files) return on_done(tl::make_unexpected(files.error()));
-    std::erase_if(*files, [this](const auto& file) { return store_.has_file(file); });
-    copy_listed_files(*std::move(files), donor, std::move(on_done));
-  };
-  verifier_.list_range_files(donor, std::move(on_listed));
-}
-
-// A pass replaces the oldest files first, so the copy starts with the newest.
-void RangeCopier::copy_listed_files(std::vector<format::RangeFile> files, NodeId donor,
-                                    vsr::RangeStore::Callback on_done) {
-  if (files.empty()) return on_done({});
-  const format::RangeFile file = files.back();
-  files.pop_back();
-  copy_file(file, {donor},
-            [this, donor, files = std::move(files),
-             on_done = std::move(on_done)](const Result<>& result) mutable {
-              if (!result) return on_done(result);
-              copy_listed_files(std::move(files), donor, std::move(on_done));
-            });
-}
-
 void RangeCopier::request_blocks() {
   const auto on_reply = [this](const Result<ReadRangeFile::Reply>& reply) {
-    if (reply) return import_blocks(reply->blocks);
-    if (++failure_count_ == donors_.size()) return finish_copy(tl::make_unexpected(reply.error()));
-    std::ranges::rotate(donors_, std::next(donors_.begin()));
-    request_blocks();
+    reply ? import_blocks(reply->blocks) : handle_donor_error(reply.error());
   };
   const auto on_acquired = [this, on_reply](TransferLimiter::Permit permit) {
     if (store_.has_file(file_)) return finish_copy({});
@@ -56,10 +31,43 @@ void RangeCopier::request_blocks() {
   limiter_.acquire_permit(lifetime_.guard_callback(on_acquired));
 }
 
+void RangeCopier::handle_donor_error(const Error& error) {
+  if (error.cause == ErrorCause::kDamagedRecords) damaged_donors_.insert(donors_.front());
+  if (++failure_count_ < donors_.size()) {
+    std::ranges::rotate(donors_, std::next(donors_.begin()));
+    return request_blocks();
+  }
+  collect_damaged_bytes(should_combine_ ? damaged_donors_ : std::set<NodeId>(), {}, error);
+}
+
+void RangeCopier::collect_damaged_bytes(std::set<NodeId> donors, std::vector<Buffer> copies,
+                                        Error error) {
+  if (donors.size() + copies.size() < 2) return finish_copy(tl::make_unexpected(std::move(error)));
+  if (donors.empty()) {
+    auto on_combined = [this, error = std::move(error)](const Result<Buffer>& block) {
+      block ? import_blocks(*block) : finish_copy(tl::make_unexpected(error));
+    };
+    return store_.combine_blocks(std::move(copies),
+                                 lifetime_.guard_callback(std::move(on_combined)));
+  }
+  const NodeId donor = donors.extract(donors.begin()).value();
+  auto on_reply = [=, this](const Result<ReadRangeFile::Reply>& reply) mutable {
+    if (reply && !reply->blocks.empty()) {
+      limiter_.charge_bytes(reply->blocks.size());
+      copies.push_back(reply->blocks);
+    }
+    collect_damaged_bytes(std::move(donors), std::move(copies), std::move(error));
+  };
+  context_.caller.call_replica(donor, group_,
+                               ReadRangeFile{file_, position_, ReadRangeFile::kDamagedBytes},
+                               lifetime_.guard_callback(std::move(on_reply)));
+}
+
 void RangeCopier::import_blocks(const Buffer& blocks) {
   limiter_.charge_bytes(blocks.size());
   context_.statistics.transferred_bytes += blocks.size();
   failure_count_ = 0;
+  damaged_donors_.clear();
   store_.import_blocks(file_, std::exchange(position_, position_ + blocks.size()), blocks,
                        lifetime_.guard_callback([this](const Result<>& result) {
                          if (!result || position_ >= file_.size) return finish_copy(result);

@@ -1,6 +1,7 @@
 #include "replica/transfer/range_replicator.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/log.h"
 #include "base/probe.h"
@@ -12,8 +13,10 @@ constexpr Duration kPollInterval = 10ms;
 // How long the primary waits for a reachable minority, and for a majority that reports failures.
 constexpr Duration kPeerTimeout = 5s;
 constexpr Duration kRetryDelay = 500ms;
-// After this many failures the repair goes on, but nothing waits for it.
+// Once every member has reported damage this often, the repair goes on, but nothing waits for it.
 constexpr std::size_t kMaxAwaitedFailureCount = 4;
+// The interval between two combinations of damaged copies doubles up to this many attempts.
+constexpr std::size_t kMaxCombinationInterval = 64;
 
 }  // namespace
 
@@ -91,6 +94,7 @@ Result<OfferRangeFile::Reply> RangeReplicator::handle_offer(const OfferRangeFile
   if (const auto failed = std::exchange(offer_error_, std::nullopt);
       failed && failed->first == offer.file)
     return tl::make_unexpected(failed->second);
+  TRY(store_.check_offer(offer.file));
   if (copied_file_ != offer.file) offer_ = offer;
   copy_next_file();
   return OfferRangeFile::Reply{};
@@ -103,8 +107,8 @@ void RangeReplicator::review_files() {
 }
 
 bool RangeReplicator::is_file_lost(const format::RangeFile& file) const {
-  const auto found = failure_counts_.find(file);
-  return found != failure_counts_.end() && found->second >= kMaxAwaitedFailureCount;
+  const auto found = repairs_.find(file);
+  return found != repairs_.end() && found->second.exhausted_count >= kMaxAwaitedFailureCount;
 }
 
 bool RangeReplicator::has_repairable_damage() const {
@@ -123,22 +127,46 @@ void RangeReplicator::copy_next_file() {
     });
   }
   const std::vector<format::RangeFile> missing = store_.list_missing_files();
-  std::erase_if(failure_counts_,
-                [&](const auto& item) { return !std::ranges::binary_search(missing, item.first); });
+  std::erase_if(repairs_, [&](const auto& item) {
+    return !std::ranges::binary_search(missing, item.first.end, {}, &format::RangeFile::end);
+  });
   if (missing.empty() || is_retry_scheduled_) return;
-  const format::RangeFile file =
-      std::ranges::min(missing, {}, [this](const auto& other) { return failure_counts_[other]; });
+  const format::RangeFile file = std::ranges::min(
+      missing, {}, [this](const auto& other) { return repairs_[other].failure_count; });
+  const std::size_t failure_count = repairs_[file].failure_count;
   std::vector<NodeId> donors;
   for (const format::Member& member : protocol_.get_membership().members) {
     if (member.node != context_.options.node_id) donors.push_back(member.node);
   }
   // The replica's own copy can supply the blocks that are damaged on all others.
   donors.push_back(context_.options.node_id);
-  std::ranges::rotate(
-      donors, donors.begin() + static_cast<std::ptrdiff_t>(failure_counts_[file] % donors.size()));
+  std::ranges::rotate(donors,
+                      donors.begin() + static_cast<std::ptrdiff_t>(failure_count % donors.size()));
   copied_file_ = file;
-  copier_.copy_file(file, std::move(donors),
-                    std::bind_front(&RangeReplicator::handle_repair_result, this, file));
+  const bool should_combine =
+      std::has_single_bit(failure_count + 1) || failure_count % kMaxCombinationInterval == 0;
+  copier_.copy_file(
+      file, donors,
+      std::bind_front(&RangeReplicator::handle_copy_result, this, file, donors.size()),
+      should_combine);
+}
+
+// A rebuild can read the whole partition, so the interval between two doubles without limit.
+void RangeReplicator::handle_copy_result(const format::RangeFile& file, std::size_t donor_count,
+                                         const Result<>& result) {
+  const std::size_t damaged_count = result ? 0 : copier_.get_damaged_donors().size();
+  Repair& repair = repairs_[file];
+  if (2 * damaged_count > donor_count && store_.can_rebuild_file(file) &&
+      std::has_single_bit(++repair.rebuild_request_count)) {
+    return store_.rebuild_file(file, lifetime_.guard_callback([this,
+                                                               file](const Result<>& rebuilt) {
+      log_info("event=range_file_rebuild_ended group={} start_offset={} end_offset={} error={:?}",
+               group_, file.start, file.end, rebuilt ? "" : rebuilt.error().message);
+      handle_repair_result(file, rebuilt);
+    }));
+  }
+  if (damaged_count == donor_count) ++repair.exhausted_count;
+  handle_repair_result(file, result);
 }
 
 void RangeReplicator::handle_repair_result(const format::RangeFile& file, const Result<>& result) {
@@ -148,7 +176,9 @@ void RangeReplicator::handle_repair_result(const format::RangeFile& file, const 
     log_info("event=range_file_repaired group={} start_offset={} end_offset={}", group_, file.start,
              file.end);
   } else if (!store_.is_obsolete(file)) {
-    if (++failure_counts_[file] == kMaxAwaitedFailureCount) {
+    // Only the first file frees the kept segments, so the later ones must not take its space.
+    if (result.error().code != ErrorCode::kNoSpace) ++repairs_[file].failure_count;
+    if (++repairs_[file].attempt_count == kMaxAwaitedFailureCount) {
       log_warning("event=repair_waiting group={} start_offset={} end_offset={} reason={:?}", group_,
                   file.start, file.end, result.error().message);
     }

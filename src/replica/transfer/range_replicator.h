@@ -11,7 +11,8 @@ namespace vrlog::replica {
 
 // Keeps the range files of one replica complete. On the primary it offers each new file to the
 // other replicas. On every replica it copies the offered file, and those that the applied state
-// names and that are absent or damaged.
+// names and that are absent or damaged. If no member supplies one, it rebuilds it from the records
+// that the file has replaced.
 class RangeReplicator {
  public:
   RangeReplicator(ReplicaContext& context, const vsr::Replica& protocol, vsr::RangeStore& store);
@@ -21,7 +22,7 @@ class RangeReplicator {
   Result<OfferRangeFile::Reply> handle_offer(const OfferRangeFile& offer);
   // Starts copying if a file is missing.
   void review_files();
-  // Whether the members have repeatedly failed to supply file.
+  // Whether every member has repeatedly answered that it cannot read file.
   bool is_file_lost(const format::RangeFile& file) const;
   // Whether a file is missing that another member may still supply.
   bool has_repairable_damage() const;
@@ -41,11 +42,22 @@ class RangeReplicator {
     std::optional<MonotonicTime> majority_time;
     Lifetime lifetime;
   };
+  struct Repair {
+    std::size_t attempt_count = 0;
+    // Excludes the attempts that lacked space.
+    std::size_t failure_count = 0;
+    // The failures in which most members have reported damage, and a rebuild was possible.
+    std::size_t rebuild_request_count = 0;
+    // The failures in which every member has reported damage.
+    std::size_t exhausted_count = 0;
+  };
 
   void poll_peers();
   void send_offer(NodeId node, Peer& peer);
   void finish_replication(Result<> result);
   void copy_next_file();
+  void handle_copy_result(const format::RangeFile& file, std::size_t donor_count,
+                          const Result<>& result);
   void handle_repair_result(const format::RangeFile& file, const Result<>& result);
 
   ReplicaContext& context_;
@@ -60,9 +72,10 @@ class RangeReplicator {
   std::optional<OfferRangeFile> offer_;
   std::optional<std::pair<format::RangeFile, Error>> offer_error_;
   std::optional<format::RangeFile> copied_file_;
-  // The consecutive failed repairs of each missing file.
-  std::map<format::RangeFile, std::size_t> failure_counts_;
+  // Those of the missing files.
+  std::map<format::RangeFile, Repair> repairs_;
   bool is_retry_scheduled_ = false;
+  Lifetime lifetime_;
 };
 
 }  // namespace vrlog::replica

@@ -142,12 +142,15 @@ void answer_call(HostedReplica& replica, const ListRangeFiles& /*call*/, CallCal
 }
 
 void answer_call(HostedReplica& replica, const ReadRangeFile& call, CallCallback on_done) {
-  get_range_store(replica).export_blocks(
-      call.file, call.position, std::min<std::size_t>(call.max_size, kMaxChunkSize),
-      [on_done = std::move(on_done)](Result<Buffer> blocks) mutable {
-        if (!blocks) return on_done(make_call_failure(blocks.error()));
-        on_done(ReadRangeFile::Reply{*std::move(blocks)});
-      });
+  auto on_read = [on_done = std::move(on_done)](Result<Buffer> blocks) mutable {
+    if (!blocks) return on_done(make_call_failure(blocks.error()));
+    on_done(ReadRangeFile::Reply{*std::move(blocks)});
+  };
+  vsr::RangeStore& store = get_range_store(replica);
+  if (call.max_size == ReadRangeFile::kDamagedBytes)
+    return store.export_damaged_bytes(call.file, call.position, std::move(on_read));
+  store.export_blocks(call.file, call.position, std::min<std::size_t>(call.max_size, kMaxChunkSize),
+                      std::move(on_read));
 }
 
 void answer_call(HostedReplica& replica, const OfferRangeFile& call, CallCallback on_done) {

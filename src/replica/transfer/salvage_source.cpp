@@ -1,8 +1,6 @@
 #include "replica/transfer/salvage_source.h"
 
 #include "storage/files.h"
-#include "storage/segment/range_salvage.h"
-#include "storage/segment/salvage_reader.h"
 
 namespace vrlog::replica {
 namespace {
@@ -56,6 +54,14 @@ void add_stored_batches(const Buffer& batches, vsr::OffsetRange range,
   }
 }
 
+void add_salvaged_range(const storage::SalvagedRange& range, SalvageRecords::Reply& reply) {
+  reply.batches = range.batches;
+  reply.damage_end = range.damage_end;
+  if (range.damage_end) return;
+  reply.compacted_end = range.compacted_end;
+  if (!range.is_listed) reply.revision = 0;
+}
+
 void add_entry_batches(const GroupType& type, std::span<const format::Entry> entries, Offset start,
                        SalvageRecords::Reply& reply) {
   BufferBuilder chunk;
@@ -77,11 +83,6 @@ namespace {
 void read_segments(HostedReplica& replica, Offset start, SalvageRecords::Reply reply,
                    CallCallback on_done) {
   vsr::RecordStore& records = *replica.get_machine().get_record_store();
-  // An interrupted state transfer has discarded the records before the segments.
-  if (const Offset first = records.get_stored_range().start; start < first) {
-    reply.damage_end = first;
-    return on_done(std::move(reply));
-  }
   if (start >= reply.stored.end)
     return read_unconfirmed_tail(replica, start, std::move(reply), std::move(on_done));
   auto on_chunk = [&replica, &records, start, reply,
@@ -97,38 +98,84 @@ void read_segments(HostedReplica& replica, Offset start, SalvageRecords::Reply r
   records.read_chunk(start, kChunkSize, std::move(on_chunk));
 }
 
-void read_range_files(HostedReplica& replica, Offset start, SalvageRecords::Reply reply,
-                      CallCallback on_done) {
-  const auto range = std::make_shared<Result<storage::SalvagedRange>>();
+// An interrupted state transfer leaves range files and no segments below range.end.
+void read_inventory(HostedReplica& replica, storage::RecordInventory inventory,
+                    storage::OffsetInterval range, SalvageRecords::Reply reply,
+                    CallCallback on_done) {
+  const auto read = std::make_shared<Result<storage::SalvagedRange>>();
   const GroupId group = replica.get_group();
-  vsr::RangeStore& store = replica.get_machine().get_record_store()->get_range_store();
-  auto read = [=, files = store.list_files()](io::Disk& disk, const std::string& path) {
-    *range =
-        storage::salvage_range_files(disk, storage::get_segment_path(path), group, files, start);
+  auto read_range = [=, inventory = std::move(inventory)](io::Disk& disk, const std::string& path) {
+    *read = storage::InventoryReader(storage::get_segment_path(path), group, inventory)
+                .read_range(disk, range);
     return Result<>();
   };
-  auto on_read = [range, reply = std::move(reply), on_done = std::move(on_done)]() mutable {
-    if (!*range) return on_done(make_call_failure(range->error()));
-    reply.batches = (*range)->batches;
-    reply.damage_end = (*range)->damage_end;
+  auto on_read = [read, reply = std::move(reply), on_done = std::move(on_done)]() mutable {
+    if (!*read) return on_done(make_call_failure(read->error()));
+    add_salvaged_range(**read, reply);
     on_done(std::move(reply));
   };
-  replica.get_store().submit_replica_work(group, std::move(read), std::move(on_read));
+  replica.get_store().submit_replica_work(group, std::move(read_range), std::move(on_read));
+}
+
+// Returns the first offset from start that a file has.
+std::optional<Offset> find_next_stored_offset(const storage::RecordInventory& inventory,
+                                              Offset start) {
+  std::optional<Offset> next;
+  for (const format::RangeFile& file : inventory.stored_files) {
+    if (file.end > start) next = std::min(next.value_or(file.end), std::max(file.start, start));
+  }
+  return next;
+}
+
+// The replica can have copied range files before it got the entries with their records.
+void read_behind_segments(HostedReplica& replica, storage::RecordInventory inventory, Offset start,
+                          Offset next_offset, SalvageRecords::Reply reply, CallCallback on_done) {
+  const Offset end = inventory.find_stored_end().value();
+  if (next_offset == start) {
+    reply.stored.end = end;
+    inventory.segment_start = end;
+    return read_inventory(replica, std::move(inventory), {start, end}, std::move(reply),
+                          std::move(on_done));
+  }
+  auto on_tail = [next_offset, end, on_done = std::move(on_done)](CallResult result) mutable {
+    auto* tail = std::get_if<SalvageRecords::Reply>(&result);
+    if (tail != nullptr && tail->batches.empty()) {
+      tail->damage_end = std::min(tail->damage_end.value_or(next_offset), next_offset);
+      tail->stored.end = end;
+    }
+    on_done(std::move(result));
+  };
+  read_unconfirmed_tail(replica, start, std::move(reply), std::move(on_tail));
 }
 
 }  // namespace
 
 void salvage_records(HostedReplica& replica, Offset start, CallCallback on_done) {
   vsr::RecordStore& records = *replica.get_machine().get_record_store();
+  const vsr::RangeStore& ranges = records.get_range_store();
   const vsr::ReplicaStatus status = replica.get_protocol().get_status();
-  SalvageRecords::Reply reply{records.get_stored_range(), status.log_view, status.head};
+  const vsr::OffsetRange segments = records.get_stored_range();
+  SalvageRecords::Reply reply{segments, status.log_view, status.head};
   const Offset low_watermark = replica.get_type().get_low_watermark(replica.get_machine());
-  std::tie(reply.compacted_end, reply.revision) = records.get_range_store().get_end_and_revision();
-  if (reply.compacted_end > low_watermark) reply.stored.start = low_watermark;
+  std::tie(reply.compacted_end, reply.revision) = ranges.get_end_and_revision();
+  const Offset segment_start = std::max(segments.start, reply.compacted_end);
+  storage::RecordInventory inventory{ranges.list_files(), reply.compacted_end,
+                                     ranges.list_stored_files(),
+                                     ranges.find_kept_segment_start().value_or(segment_start)};
+  // Otherwise only retention can have raised the start of the segments.
+  if (reply.compacted_end > low_watermark || inventory.find_stored_end() > low_watermark ||
+      inventory.segment_start < segments.start)
+    reply.stored.start = low_watermark;
   reply.stored.start = std::clamp(low_watermark, reply.stored.start, reply.stored.end);
   start = std::max(start, reply.stored.start);
-  if (start < reply.compacted_end)
-    return read_range_files(replica, start, std::move(reply), std::move(on_done));
+  if (start < segment_start) {
+    return read_inventory(replica, std::move(inventory), {start, segment_start}, std::move(reply),
+                          std::move(on_done));
+  }
+  if (const auto next = find_next_stored_offset(inventory, start); next && start >= segments.end) {
+    return read_behind_segments(replica, std::move(inventory), start, *next, std::move(reply),
+                                std::move(on_done));
+  }
   read_segments(replica, start, std::move(reply), std::move(on_done));
 }
 

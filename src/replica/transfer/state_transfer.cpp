@@ -133,8 +133,8 @@ void StateTransfer::import_chunk(ReadRecords::Reply reply) {
 
 void StateTransfer::copy_range_files(const std::function<void()>& step) {
   permit_.reset();
-  range_copier_.emplace(context_, select_limiter(), group_, records_->get_range_store());
-  range_copier_->copy_all_files(donor_, make_step<void>(step));
+  range_transfer_.emplace(context_, select_limiter(), replica_.get_protocol(), *records_, donor_);
+  range_transfer_->copy_files(range_end_, make_step<void>(step));
 }
 
 // A boot that replays an entry, or restores carried records, discards all records behind them.

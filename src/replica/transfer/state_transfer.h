@@ -3,7 +3,7 @@
 
 #include "base/lifetime.h"
 #include "replica/replica_context.h"
-#include "replica/transfer/range_copier.h"
+#include "replica/transfer/range_transfer.h"
 
 namespace vrlog::replica {
 
@@ -64,7 +64,7 @@ class StateTransfer {
   // The donor's end when the transfer began. Later records are not throttled, so the transfer
   // finishes at any append rate.
   std::optional<Offset> throttled_end_;
-  std::optional<RangeCopier> range_copier_;
+  std::optional<RangeTransfer> range_transfer_;
   // The start of the donor's records when its range files were last copied.
   Offset range_end_;
   // The parts of the snapshot's machine_state that have arrived.

@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <map>
 
 #include "base/checksum.h"
 #include "storage/files.h"
@@ -27,8 +28,10 @@ std::optional<ListedRangeFile> parse_file_name(const std::string& file_name) {
       !absl::SimpleAtoi(parts[4], &file.size) || !absl::SimpleAtoi(parts[5], &file.checksum.value))
     return std::nullopt;
   const std::string path = '/' + file_name;
-  if (path != name.get_path() && path != name.get_copy_path()) return std::nullopt;
-  return ListedRangeFile{file, path == name.get_path()};
+  const ListedRangeFile listed{file, path == name.get_path(),
+                               path == name.get_damage_marker_path()};
+  if (listed.is_complete || listed.has_damage_marker || path == name.get_copy_path()) return listed;
+  return std::nullopt;
 }
 
 // Reads the blocks of one file in order, and corrects those that their parity can.
@@ -102,15 +105,23 @@ std::string RangeFileName::get_path() const {
 
 std::string RangeFileName::get_copy_path() const { return get_path().append(kTemporarySuffix); }
 
+std::string RangeFileName::get_damage_marker_path() const { return get_path() + ".damaged"; }
+
 Result<std::vector<ListedRangeFile>> list_range_files(io::Disk& disk,
                                                       const std::string& directory) {
-  std::vector<ListedRangeFile> files;
+  std::map<format::RangeFile, ListedRangeFile> files;
   const std::vector<std::string> file_names = TRY(list_names(disk, directory));
   for (const std::string& file_name : file_names) {
-    if (const std::optional<ListedRangeFile> file = parse_file_name(file_name))
-      files.push_back(*file);
+    const std::optional<ListedRangeFile> parsed = parse_file_name(file_name);
+    if (!parsed) continue;
+    ListedRangeFile& listed = files.try_emplace(parsed->file, *parsed).first->second;
+    listed.is_complete |= parsed->is_complete;
+    listed.has_damage_marker |= parsed->has_damage_marker;
   }
-  return files;
+  std::vector<ListedRangeFile> list;
+  list.reserve(files.size());
+  for (const auto& [file, listed] : files) list.push_back(listed);
+  return list;
 }
 
 void RangeFileEncoder::add_batch(Bytes batch) {
@@ -166,6 +177,13 @@ Result<RangeFileRead> read_range_blocks(io::Disk& disk, const RangeFileName& nam
     blocks.append(block);
   }
   return RangeFileRead{blocks.finish(), cursor.is_damaged()};
+}
+
+Result<Buffer> read_range_bytes(io::Disk& disk, const RangeFileName& name, std::uint64_t position,
+                                std::size_t max_size) {
+  BlockScanner scanner = TRY(BlockScanner::open_file(disk, name.get_path(), name.group));
+  const Bytes bytes = scanner.read_bytes(position, max_size);
+  return Buffer::copy_from(bytes.first(std::min(bytes.size(), max_size)));
 }
 
 Result<RangeFileIndex> load_range_index(io::Disk& disk, const RangeFileName& name) {

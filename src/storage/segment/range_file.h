@@ -23,14 +23,17 @@ struct RangeFileName {
   std::string get_path() const;
   // Names the file until it is complete.
   std::string get_copy_path() const;
+  // Names an empty file, which makes a boot remember damage.
+  std::string get_damage_marker_path() const;
 };
 
 struct ListedRangeFile {
   format::RangeFile file;
   bool is_complete = false;
+  bool has_damage_marker = false;
 };
 
-// A missing directory has none.
+// Returns one element for each file with any of the three names. A missing directory has none.
 Result<std::vector<ListedRangeFile>> list_range_files(io::Disk& disk, const std::string& directory);
 
 // Builds the bytes of a range file.
@@ -67,6 +70,10 @@ struct RangeFileRead {
 // Reads whole blocks from position: one, and then up to max_size bytes.
 Result<RangeFileRead> read_range_blocks(io::Disk& disk, const RangeFileName& name,
                                         std::uint64_t position, std::size_t max_size);
+
+// Reads up to max_size bytes from position, without verifying them.
+Result<Buffer> read_range_bytes(io::Disk& disk, const RangeFileName& name, std::uint64_t position,
+                                std::size_t max_size);
 
 // The intact blocks of a file.
 using RangeFileIndex = std::vector<LocatedBlock>;

@@ -37,12 +37,12 @@ void SegmentRetention::advance_start(Offset start) {
 void SegmentRetention::delete_segments_below(Offset limit) {
   CHECK(limit <= parts_.table.get_start(), "limit={} start={}", limit, parts_.table.get_start());
   remove_expiry_markers(limit);
-  remove_files_below(limit);
+  remove_files_below(std::min(limit, get_deletable_end()));
 }
 
 void SegmentRetention::delete_expired_segments() {
   if (!has_expired_segments() || is_closed_) return;
-  const Offset start = parts_.table.get_start();
+  const Offset start = get_deletable_end();
   parts_.maintenance_queue.enqueue_job(
       [directory = parts_.table.get_directory(), start](io::Disk& disk) -> Task {
         // A full disk must not delay the deletion. Without the marker, a boot reports it as damage.

@@ -17,8 +17,14 @@ class SegmentRetention {
   void advance_start(Offset start);
   // Undoes an advance_start that a faulty build made. adopt_range must follow.
   void lower_start(Offset start);
+  // No call deletes or trims the records from limit on, even if they are below the start.
+  void set_deletion_limit(std::optional<Offset> limit) { deletion_limit_ = limit; }
+  // Returns the start, or that limit if it is lower.
+  Offset get_deletable_end() const {
+    return std::min(parts_.table.get_start(), deletion_limit_.value_or(Offset{INT64_MAX}));
+  }
   bool has_expired_segments() const {
-    return parts_.table.count_segments_below(parts_.table.get_start()) > 0;
+    return parts_.table.count_segments_below(get_deletable_end()) > 0;
   }
   // Deletes the segments wholly below limit, which is the start in the durable checkpoint.
   void delete_segments_below(Offset limit);
@@ -45,6 +51,7 @@ class SegmentRetention {
 
   const SegmentParts& parts_;
   Offset committed_start_;
+  std::optional<Offset> deletion_limit_;
   // The offsets of the expiry markers on disk, in increasing order.
   std::vector<Offset> expiry_markers_;
   bool is_start_unconfirmed_ = false;

@@ -88,6 +88,11 @@ void SegmentTrimmer::schedule_trim(Offset start, std::optional<std::uint64_t> mi
     next_request_ = request;
     return;
   }
+  postponed_request_.reset();
+  if (start > retention_.get_deletable_end()) {
+    postponed_request_ = request;
+    return;
+  }
   if (is_stopped_ || start != table.get_start() || start >= table.get_end() ||
       table.get_first_base_offset() >= start || table.count_segments_below(start) > 0 ||
       (std::exchange(last_request_, request) == request && min_size))
@@ -99,9 +104,15 @@ void SegmentTrimmer::schedule_trim(Offset start, std::optional<std::uint64_t> mi
   start_attempt();
 }
 
+void SegmentTrimmer::resume_trim() {
+  if (const auto request = std::exchange(postponed_request_, std::nullopt))
+    schedule_trim(request->first, request->second);
+}
+
 void SegmentTrimmer::deallocate_expired_prefix() {
   const SegmentTable& table = parts_.table;
   const Offset start = table.get_start();
+  if (start > retention_.get_deletable_end()) return;
   if (is_stopped_ || deallocation_permit_ || retention_.is_start_unconfirmed() ||
       start == deallocated_end_ || start >= table.get_end() ||
       table.get_first_base_offset() >= std::min(start, parts_.writer.get_written_end()) ||
@@ -111,7 +122,7 @@ void SegmentTrimmer::deallocate_expired_prefix() {
   if (!deallocation_permit_) return;
   auto on_located = [this, start,
                      name = table.get_name(start)](const Result<SegmentReader::Location>& found) {
-    if (!found || is_stopped_ || parts_.table.get_start() < start ||
+    if (!found || is_stopped_ || retention_.get_deletable_end() < start ||
         found->segment_base != name.base_offset) {
       deallocation_permit_.reset();
       return;
@@ -143,6 +154,7 @@ std::optional<Offset> SegmentTrimmer::find_new_base_offset() const {
 bool SegmentTrimmer::is_current() const {
   const SegmentTable& table = parts_.table;
   return !is_stopped_ && table.get_start() == trim_->start &&
+         retention_.get_deletable_end() == trim_->start &&
          table.get_truncation_count() == trim_->truncation_count &&
          table.get_first_base_offset() == trim_->old_name.base_offset &&
          table.count_segments_below(trim_->start) == 0;

@@ -20,6 +20,8 @@ class SegmentTrimmer {
   // min_size, it also trims a prefix inside the first block, and a hole does not end the trim.
   void schedule_trim(Offset start, std::optional<std::uint64_t> min_size);
   bool is_trimming() const { return trim_ != nullptr; }
+  // Repeats a call of schedule_trim that the deletion limit has blocked.
+  void resume_trim();
   // Punches a hole below the start without waiting for a checkpoint. Call it after each write that
   // finds no space. Until a boot has applied that start again, it can take the hole for damage.
   void deallocate_expired_prefix();
@@ -51,6 +53,7 @@ class SegmentTrimmer {
   Request last_request_;
   // A checkpoint that became durable during a trim.
   std::optional<Request> next_request_;
+  std::optional<Request> postponed_request_;
   // Held while deallocate_expired_prefix works, so that no rewrite replaces the file.
   Permit deallocation_permit_;
   // The start of its last attempt.

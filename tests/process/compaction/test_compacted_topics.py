@@ -141,8 +141,12 @@ def test_salvage_copies_a_record_without_a_key_from_before_the_policy(cluster):
 
 def test_salvage_reports_only_lost_records_as_missing(cluster):
     cluster.create_topic("events", config=COMPACTED)
-    expected = write_updates(cluster, "events", "abcdabab", "ab", "b")
+    expected = write_updates(cluster, "events", "abcdabab", "ab")
     wait_until(lambda: list_records(cluster, "events") == expected, "compaction")
+    # This record starts a segment. Salvage would read the earlier one in place of a lost file.
+    cluster.produce_lines("events", ["b:b10"], "--key-separator", ":")
+    wait_until(lambda: {int(path.name[:20]) for path in cluster.directory.glob(
+        "node-*/data/*/16-0/segments/*.segment")} == {10}, "the deletion of the first segment")
     arguments = ("partition", "salvage", "events", 0, "--bootstrap", cluster.bootstrap, "--force")
     report = cluster.query_admin(*arguments, "--to", "saved")
     assert (report["record_count"], report["missing_ranges"]) == (4, [])

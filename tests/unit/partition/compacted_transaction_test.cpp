@@ -55,6 +55,37 @@ TEST_F(CompactedTransaction, RemovesAbortedRecordsWhichReplaceNothing) {
   EXPECT_THAT(list_aborted_ranges(), IsEmpty());
 }
 
+// Bug 1203. The backup applies two passes, and has none of their files.
+TEST_F(CompactedTransaction, RebuildsEachFileFromTheKeptSegments) {
+  for (int round = 0; round < 2; ++round) {
+    append_updates(60, 40 - (round * 20));
+    append_texts({"deleted=1", "key25"});
+    append_in_transaction("key30=aborted");
+    append_updates(30, 30, fmt::format("round{}-", round));
+    abort_transaction();
+    append_in_transaction("key31=committed");
+    append_texts({"deleted"});
+    commit_transaction();
+    compact_log();
+    if (round == 0) run_for(2 * kDeleteRetentionMs * 1ms);
+  }
+  backup.copy_entries_from(primary);
+  backup.host.is_full = true;
+  ASSERT_TRUE(backup.write_checkpoint());
+  backup.restart_replica();
+  vsr::RangeStore& store = backup.get_store().get_range_store();
+  const std::vector<format::RangeFile> files = store.list_missing_files();
+  ASSERT_GT(files.size(), 2);
+  for (const format::RangeFile& file : files) {
+    const Result<> result =
+        backup.wait_for_value<Result<>>([&](auto on_done) { store.rebuild_file(file, on_done); });
+    EXPECT_TRUE(result) << file.start.value << ": " << result.error().message;
+  }
+  run_for(1s);
+  EXPECT_THAT(store.list_missing_files(), IsEmpty());
+  EXPECT_THAT(backup.list_files(), SizeIs(1));
+}
+
 TEST_F(CompactedTransaction, StopsAtAnOpenTransaction) {
   append_texts({"a=1", "a=2", "b=1"});
   append_in_transaction("a=3");

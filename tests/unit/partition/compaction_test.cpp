@@ -1,5 +1,6 @@
 // What compaction keeps and removes, and how it meets retention, retries and crashes.
 #include "compaction_fixture.h"
+#include "storage/segment/range_file.h"
 
 namespace vrlog::partition {
 namespace {
@@ -315,6 +316,43 @@ TEST_F(CompactionTest, CorrectsABitFlipAndReportsTheFile) {
   primary.run_scrub_pass();
   EXPECT_TRUE(primary.get_store().has_damage());
   EXPECT_EQ(read_log(), expected);
+}
+
+// Bug 1201. Release 1.6.0 has committed a file that ends inside another, and has deleted that one.
+TEST_F(CompactionTest, FailsOnlyTheReadsOfAnOverlappedFileThatIsDeleted) {
+  append_updates(40, 40);
+  compact_log();
+  vsr::RangeStore& store = primary.get_store().get_range_store();
+  const format::RangeFile lost = store.list_files().at(0);
+  CompactCommand command{.revision = store.get_end_and_revision().second + 1, .end = Offset{1}};
+  storage::RangeFileEncoder encoder(kGroup);
+  encoder.add_batch(fetch_batches(Offset{0}, 1));
+  const Buffer blocks = encoder.finish_blocks();
+  const format::RangeFile file{{}, command.end,   command.revision,
+                               {}, blocks.size(), storage::checksum_blocks(blocks)};
+  command.result = {.file = file, .record_count = 1};
+  ASSERT_TRUE(primary.wait_for_value<Result<>>(
+      [&](auto on_done) { store.import_blocks(file, 0, blocks, on_done); }));
+  primary.host.propose_command(format::encode_value(Command(command), primary.host.format_version),
+                               0, [](vsr::Outcome) {});
+  primary.commit_proposals();
+  ASSERT_TRUE(primary.write_checkpoint());
+  run_for(1s);
+  EXPECT_THAT(read_log(1), SizeIs(40));
+
+  primary.file_system.remove_tree(
+      storage::RangeFileName{"/data/segments", kGroup, lost}.get_path());
+  primary.restart_replica();
+  primary.host.format_version = format::kSupportedVersions.max;
+  primary.start_view();
+  EXPECT_THAT(primary.get_store().get_range_store().list_missing_files(), ElementsAre(lost));
+  EXPECT_FALSE(fetch_batches(Offset{0}).empty());
+  const auto call = primary.submit_query(FetchRequest{.offset = Offset{1}, .max_size = 1});
+  run_for(10s);
+  primary.partition->handle_tick();
+  ASSERT_TRUE(call.is_answered());
+  EXPECT_EQ(call.get_body().status, Status::kStorageError);
+  EXPECT_FALSE(fetch_batches(lost.end).empty());
 }
 
 class CompactionCrash : public CompactionTest, public testing::WithParamInterface<int> {};

@@ -1,0 +1,83 @@
+#include "replica/transfer/range_transfer.h"
+
+#include <algorithm>
+
+namespace vrlog::replica {
+
+using format::RangeFile;
+
+RangeTransfer::RangeTransfer(ReplicaContext& context, TransferLimiter& limiter,
+                             const vsr::Replica& protocol, vsr::RecordStore& records, NodeId donor)
+    : context_(context),
+      protocol_(protocol),
+      records_(records),
+      donor_(donor),
+      copier_(context, limiter, group_, store_) {}
+
+void RangeTransfer::copy_files(Offset donor_start, vsr::RangeStore::Callback on_done) {
+  donor_start_ = donor_start;
+  on_done_ = std::move(on_done);
+  read_revision();
+}
+
+// A command that leaves no file raises the revision too, and only this reply has it.
+void RangeTransfer::read_revision() {
+  if (store_.is_empty() && store_.get_end_and_revision().second == 0) return list_files(0);
+  const auto on_reply = [this](const Result<SalvageRecords::Reply>& reply) {
+    if (!reply) return finish_transfer(tl::make_unexpected(reply.error()));
+    list_files(reply->revision);
+  };
+  context_.caller.call_replica(donor_, group_, SalvageRecords{Offset{INT64_MAX}},
+                               lifetime_.guard_callback(on_reply));
+}
+
+void RangeTransfer::list_files(std::uint64_t revision) {
+  verifier_.list_range_files(donor_, [this, revision](Result<std::vector<RangeFile>> files) {
+    if (!files) return finish_transfer(tl::make_unexpected(files.error()));
+    vsr::CommittedRanges ranges{*std::move(files), donor_start_, revision};
+    for (const RangeFile& file : ranges.files) {
+      ranges.end = std::max(ranges.end, file.end);
+      ranges.revision = std::max(ranges.revision, file.revision);
+    }
+    copy_next_file(std::move(ranges));
+  });
+}
+
+void RangeTransfer::copy_next_file(vsr::CommittedRanges ranges) {
+  std::vector<RangeFile> files = ranges.files;
+  are_ranges_adopted_ = store_.adopt_donor_ranges(std::move(ranges));
+  std::erase_if(files, [this](const RangeFile& file) { return store_.has_file(file); });
+  if (!files.empty()) {
+    const vsr::OffsetRange stored = records_.get_stored_range();
+    const Offset replaced_end = std::min({files.front().start, donor_start_, stored.end});
+    if (replaced_end > stored.start) records_.discard_records(replaced_end);
+  }
+  if (const auto failure = std::exchange(failure_, std::nullopt);
+      failure && std::ranges::count(files, failure->first) > 0)
+    return finish_transfer(tl::make_unexpected(failure->second));
+  std::erase_if(files, [this](const RangeFile& file) { return skipped_files_.contains(file); });
+  if (files.empty()) return finish_transfer({});
+  std::vector<NodeId> donors{donor_};
+  for (const format::Member& member : protocol_.get_membership().members) {
+    if (member.node != donor_ && member.node != context_.options.node_id)
+      donors.push_back(member.node);
+  }
+  copier_.copy_file(files.front(), std::move(donors),
+                    std::bind_front(&RangeTransfer::handle_copy_result, this, files.front()));
+}
+
+// A member goes on without a file that nobody supplies, as it would with the log: it keeps the
+// replaced records, which may be the last copy. A learner would take the place of a member that may
+// have the file on an absent disk.
+void RangeTransfer::handle_copy_result(const RangeFile& file, const Result<>& result) {
+  if (result) return read_revision();
+  if (are_ranges_adopted_ && copier_.get_damaged_donors().contains(donor_) &&
+      protocol_.get_membership().contains(protocol_.get_durable_state().identity)) {
+    skipped_files_.insert(file);
+    return store_.sync_replaced_records(lifetime_.guard_callback([this] { read_revision(); }));
+  }
+  failure_.emplace(file, result.error());
+  read_revision();
+}
+
+}  // namespace vrlog::replica

@@ -1,0 +1,288 @@
+// No repair, transfer, refill or restore may remove or overlook the last copy of compacted records.
+#include <absl/strings/match.h>
+
+#include "compaction_cluster.h"
+
+namespace vrlog::control {
+namespace {
+
+using environment::DiskFault;
+using environment::DiskOperation;
+using environment::DiskOperationKind;
+using testing::HasSubstr;
+using testing::SizeIs;
+
+constexpr int kKeyCount = 40;
+
+class LastCompactedCopy : public Compaction {
+ protected:
+  // A returning member needs a state transfer unless its peers cache the entries.
+  explicit LastCompactedCopy(std::size_t entry_cache_size = 1024)
+      : Compaction(make_paused_options(entry_cache_size)) {}
+
+  static FaultClusterOptions make_paused_options(std::size_t entry_cache_size) {
+    FaultClusterOptions options = make_options();
+    options.node_count = 5;
+    options.control_nodes = {5};
+    options.topic_config["min.compaction.lag.ms"] = 3'600'000;
+    options.topic_config["max.compaction.lag.ms"] = 3'600'000;
+    options.node_options.entry_cache_size = entry_cache_size;
+    options.node_options.storage.wal_size = 1 << 20;
+    options.node_options.storage.min_available_bytes = 1 << 20;
+    options.node_options.storage.reserve_file_size = 64 << 10;
+    return options;
+  }
+
+  // Each file then lacks some records, and the last batch has a segment of its own.
+  void append_table() {
+    append_keys(1, kKeyCount);
+    for (int index = 0; index < kKeyCount; index += 3)
+      append_texts(1, {fmt::format("key{}={}", index, make_filler(500, 1000 + index))});
+    cluster.run_for(5s);
+  }
+
+  // The second pass frees the first segment.
+  void compact_table() {
+    cluster.call_admin(5, "topic.alter",
+                       {{"name", "events"},
+                        {"config", {{"min.compaction.lag.ms", 0}, {"max.compaction.lag.ms", 1}}},
+                        {"force", true}});
+    cluster.run_for(10s);
+    append_texts(1, {"last=1"});
+    cluster.run_for(10s);
+    ASSERT_GT(read_range_files(1).size(), 3);
+  }
+
+  void remove_range_files(int node) {
+    for (const auto& [path, bytes] : read_range_files(node))
+      cluster.get_files(node).remove_tree(path);
+  }
+
+  // The damage exceeds what the block's parity corrects.
+  void damage_first_file(int node, std::uint64_t position = 1000) {
+    cluster.get_files(node).overwrite_bytes(read_range_files(node).begin()->first, position,
+                                            to_bytes(make_filler(700, node)));
+  }
+
+  void remove_checkpoints(int node) {
+    for (const std::string& path : cluster.get_files(node).list_files()) {
+      if (absl::StrContains(path, "checkpoint")) cluster.get_files(node).remove_tree(path);
+    }
+  }
+
+  void refuse_writes(int node, std::string_view path_part) {
+    cluster.get_node(node).machine.set_disk_hook([path_part](const DiskOperation& operation) {
+      const bool is_refused = operation.kind == DiskOperationKind::kWrite &&
+                              operation.path.find(path_part) != std::string_view::npos;
+      return is_refused ? DiskFault::kNoSpace : DiskFault::kNone;
+    });
+  }
+
+  Json read_replica(int node, std::int64_t offset) {
+    return cluster.call_admin(
+        5, "partition.read_replica",
+        {{"topic", "events"}, {"partition", 0}, {"node_id", node}, {"offset", offset}});
+  }
+
+  std::uint64_t measure_record_files(int node) {
+    std::uint64_t size = 0;
+    for (const std::string& path : cluster.get_files(node).list_files()) {
+      if (absl::StrContains(path, "/segments/"))
+        size += cluster.get_files(node).get_file_size(path);
+    }
+    return size;
+  }
+
+  bool is_in_sync(int node) {
+    return std::ranges::count(cluster.describe_partition(5).at("in_sync_replicas"), Json(node)) > 0;
+  }
+};
+
+class ReturningMember : public LastCompactedCopy, public testing::WithParamInterface<int> {
+ protected:
+  ReturningMember() : LastCompactedCopy(GetParam()) {}
+};
+
+// Bug 1202.
+TEST_P(ReturningMember, RestoresTheFilesThatAllOthersHaveLost) {
+  append_table();
+  cluster.stop_nodes({3});
+  compact_table();
+  const Values expected = read_log(1);
+  for (const int node : {1, 2}) remove_range_files(node);
+  cluster.start_nodes({3});
+  cluster.run_for(30s);
+  EXPECT_EQ(read_log(1), expected);
+  cluster.poll_admin(5, "cluster.verify", {}, {{"is_consistent", true}});
+  expect_identical_files({1, 2, 3});
+}
+
+// Bugs 1203 and 4202. Only the backup of node 3 has the commands, and none has their files.
+TEST_P(ReturningMember, LosesNoRecordThatEveryBackupHolds) {
+  append_table();
+  std::map<int, environment::DiskImage> backups;
+  cluster.stop_nodes({1, 2, 3});
+  for (const int node : {1, 2}) backups[node] = cluster.get_files(node).capture_image();
+  refuse_writes(3, ".range");
+  cluster.start_nodes({1, 2, 3});
+  compact_table();
+  const Values expected = read_log(1);
+  cluster.kill_nodes({1, 2, 3});
+  cluster.get_node(3).machine.set_disk_hook(nullptr);
+  backups[3] = cluster.get_files(3).capture_image();
+  cluster.power_off_nodes({1, 2, 3});
+  for (const auto& [node, image] : backups)
+    cluster.get_files(node).restore_image(image, environment::RestoreLevel::kFile);
+  cluster.start_nodes({1, 2, 3});
+  cluster.run_for(10s);
+  for (const int node : {1, 2, 3}) cluster.call_admin(node, "node.confirm_restore");
+  cluster.run_for(30s);
+  EXPECT_EQ(read_log(1), expected);
+  expect_identical_files({1, 2, 3});
+}
+
+// Bug 4201.
+TEST_P(ReturningMember, NeedsNoSpaceForASecondCopy) {
+  append_table();
+  compact_table();
+  cluster.stop_nodes({3});
+  for (int index = 1; index < kKeyCount; index += 2)
+    append_texts(1, {fmt::format("key{}={}", index, make_filler(500, 2000 + index))});
+  cluster.run_for(10s);
+  append_texts(1, {"last=2"});
+  cluster.run_for(10s);
+  const std::uint64_t size = std::max(measure_record_files(1), measure_record_files(3));
+  std::uint64_t peak_size = 0;
+  cluster.start_nodes({3});
+  std::ignore = cluster.world.run_until(
+      [&] {
+        std::uint64_t file_size = 0;
+        for (const auto& [path, bytes] : read_range_files(3)) file_size += bytes.size();
+        peak_size = std::max(peak_size, file_size);
+        return false;
+      },
+      5s);
+  EXPECT_LT(peak_size, size + 4096);
+  expect_identical_files({1, 2, 3});
+}
+
+INSTANTIATE_TEST_SUITE_P(EntryCacheSizes, ReturningMember, testing::Values(1024, 1 << 20));
+
+// Bug 1204.
+TEST_F(LastCompactedCopy, OnAReplicaWithoutItsCheckpointRepairsTheOthers) {
+  append_table();
+  compact_table();
+  const Values expected = read_log(1);
+  cluster.stop_nodes({1, 2, 3});
+  for (const int node : {1, 2}) damage_first_file(node);
+  remove_checkpoints(3);
+  cluster.start_nodes({1, 2, 3});
+  cluster.run_for(30s);
+  EXPECT_EQ(read_log(1), expected);
+  expect_identical_files({1, 2, 3});
+}
+
+// Bug 1204. A replica that cannot run rebuilds no file.
+TEST_F(LastCompactedCopy, InTheSegmentsOfAReplicaWithoutItsCheckpointIsArchived) {
+  append_table();
+  cluster.stop_nodes({3});
+  compact_table();
+  for (const int node : {1, 2}) remove_range_files(node);
+  remove_checkpoints(3);
+  cluster.start_nodes({3});
+  cluster.run_for(30s);
+  EXPECT_THAT(cluster.get_files(3).list_files(),
+              testing::Contains(testing::AllOf(HasSubstr(".unverified-"), HasSubstr(".segment"))));
+}
+
+// Bug 1205. Node 3 has copied the files and deleted its segment, but cannot end its transfer.
+TEST_F(LastCompactedCopy, OfAnUnfinishedTransferIsSalvaged) {
+  append_table();
+  cluster.stop_nodes({3});
+  compact_table();
+  refuse_writes(3, ".segment");
+  cluster.start_nodes({3});
+  cluster.run_for(5s);
+  ASSERT_THAT(read_range_files(3), SizeIs(read_range_files(1).size()));
+  for (const std::int64_t offset : {0, kKeyCount, kKeyCount + 12}) {
+    const Json reply = read_replica(3, offset);
+    EXPECT_EQ(reply.at("start_offset"), 0);
+    EXPECT_EQ(reply.at("batches"), read_replica(1, offset).at("batches"));
+    EXPECT_GT(reply.at("compacted_end_offset"), offset);
+  }
+}
+
+// Bug 1206.
+TEST_F(LastCompactedCopy, IsNotHiddenByTheMissingFileOfAReplicaWithoutItsCheckpoint) {
+  append_table();
+  compact_table();
+  cluster.stop_nodes({1, 2, 3});
+  const std::string path = std::next(read_range_files(3).begin())->first;
+  const std::string name = path.substr(path.rfind('/') + 1);
+  cluster.get_files(3).remove_tree(path);
+  remove_checkpoints(3);
+  cluster.start_nodes({3});
+  cluster.run_for(5s);
+  EXPECT_EQ(read_replica(3, std::stoll(name)).at("damage_end_offset"), std::stoll(name.substr(21)));
+}
+
+// Bug 1207.
+TEST_F(LastCompactedCopy, IsCombinedFromDifferentlyDamagedBlocks) {
+  append_table();
+  compact_table();
+  const Values expected = read_log(1);
+  for (const int node : {1, 2, 3}) damage_first_file(node, (node * 800) - 600);
+  EXPECT_EQ(read_log(1), expected);
+  cluster.poll_admin(5, "cluster.verify", {}, {{"is_consistent", true}});
+  expect_identical_files({1, 2, 3});
+}
+
+// Bug 2201.
+TEST_F(LastCompactedCopy, RemembersItsDamageAfterARestart) {
+  append_table();
+  compact_table();
+  refuse_writes(3, ".range");
+  damage_first_file(3);
+  ASSERT_EQ(cluster.call_admin(5, "cluster.verify").at("is_consistent"), false);
+  cluster.power_off_nodes({3});
+  cluster.get_node(3).machine.set_disk_hook(nullptr);
+  cluster.start_nodes({3});
+  cluster.run_for(5s);
+  EXPECT_TRUE(read_range_files(3).begin()->second == read_range_files(1).begin()->second);
+  EXPECT_THAT(cluster.get_files(3).list_files(), testing::Each(testing::Not(HasSubstr("damaged"))));
+}
+
+// Bug 2202.
+TEST_F(LastCompactedCopy, IsAwaitedByAMemberThatBootsBeforeItsPeers) {
+  append_table();
+  compact_table();
+  cluster.stop_nodes({1, 2, 3});
+  cluster.get_files(3).remove_tree(read_range_files(3).begin()->first);
+  refuse_writes(3, ".range");
+  cluster.start_nodes({3});
+  cluster.run_for(60s);
+  cluster.start_nodes({1, 2});
+  cluster.run_for(10s);
+  EXPECT_FALSE(is_in_sync(3));
+  cluster.get_node(3).machine.set_disk_hook(nullptr);
+  cluster.wait_until([&] { return is_in_sync(3); }, "the repair");
+}
+
+// Bug 4203.
+TEST_F(LastCompactedCopy, ExpiresOnABackupWithAFullDisk) {
+  append_table();
+  compact_table();
+  cluster.get_files(3).set_capacity(cluster.get_files(3).get_used_bytes());
+  cluster.run_for(10s);
+  for (int index = 0; index < 10; ++index) append_texts(1, {"last=" + make_filler(500, index)});
+  cluster.call_admin(5, "topic.alter",
+                     {{"name", "events"},
+                      {"config", {{"cleanup.policy", "compact,delete"}, {"retention.ms", 1000}}},
+                      {"force", true}});
+  cluster.run_for(60s);
+  ASSERT_THAT(read_range_files(1), testing::IsEmpty());
+  EXPECT_THAT(read_range_files(3), SizeIs(0));
+}
+
+}  // namespace
+}  // namespace vrlog::control
