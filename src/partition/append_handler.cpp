@@ -60,6 +60,7 @@ void AppendHandler::raise_leader_epoch() {
 
 void AppendHandler::stop_leading() {
   context_.state.producers.discard_proposals();
+  accepted_gap_end_ = {};
   entry_ = {};
   order_.take_entry_origins();
   std::exchange(replies_, {})(vsr::Outcome::kNotExecuted);

@@ -19,6 +19,7 @@ class AppendHandler {
   // Proposes the batches accepted since the last call.
   void flush_appends();
   Offset get_next_offset() const { return next_offset_; }
+  bool has_unapplied_gap() const { return accepted_gap_end_ > context_.state.log.end_offset; }
   // Accepts a transaction's marker, whatever else is refused. Its request has reserved the offset.
   void append_marker(const Buffer& marker);
   // Like confirm_leadership, and includes the batches that the next flush_appends proposes.
@@ -78,6 +79,8 @@ class AppendHandler {
   Context& context_;
   // The state that follows all accepted batches.
   Offset next_offset_;
+  // The end of the last batch with a mirrored gap.
+  Offset accepted_gap_end_;
   LeaderEpoch leader_epoch_;
   std::uint64_t segment_size_ = 0;
   LogTime segment_first_time_;

@@ -7,6 +7,9 @@ void AppendHandler::handle_mirrored_append(const vsr::Request& request, Responde
   if (const Status refusal = find_mirror_refusal(request); refusal != Status::kOk)
     return responder.send_reply(AppendReply{.status = refusal});
   if (is_skip_batch(request.body)) return skip_offsets(request.offset_count, std::move(responder));
+  for (Bytes batches = request.body; const auto batch = storage::take_batch(batches);) {
+    if (has_mirrored_gap(*batch)) accepted_gap_end_ = batch->get_end_offset();
+  }
   // The batches can span several entries, of which a prefix commits. Only the last one is answered.
   Bytes rest = request.body;
   while (BatchView(rest).get_size() < rest.size())

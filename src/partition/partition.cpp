@@ -154,6 +154,8 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
       return blocker;
     if (version < CompactCommand::kFirstVersion && compactor_.has_proposals())
       return "a compaction that is in progress; try again";
+    if (version < CompactCommand::kFirstVersion && append_handler_.has_unapplied_gap())
+      return "mirrored gaps that are being appended; stop the mirror";
     return log_.find_revert_blocker(version);
   }
 

@@ -68,6 +68,16 @@ TEST_F(MirrorTarget, AdmitsEitherMirrorOrProducers) {
   EXPECT_EQ(primary.append_batch(make_batch()).base_offset, Offset{2});
 }
 
+// Bug 1230.
+TEST_F(MirrorTarget, GapBlocksTheRevertBeforeItCommits) {
+  primary.set_format(8);
+  const auto pending = primary.submit_batch(make_gap_batch(Offset{0}, Offset{3}));
+  EXPECT_TRUE(
+      primary.partition->find_revert_blocker(FormatVersion{7}).starts_with("mirrored gaps"));
+  EXPECT_EQ(primary.wait_for_reply(pending).get_body().status, Status::kOk);
+  EXPECT_TRUE(primary.partition->find_revert_blocker(FormatVersion{7}).starts_with("compacted"));
+}
+
 TEST_F(MirrorTarget, AppendsOnlyAtEndOffset) {
   const auto pending = primary.submit_batch(make_mirrored(0, {{}, {}}));
   for (const int offset : {0, 2, 5})
