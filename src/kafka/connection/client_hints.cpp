@@ -107,8 +107,7 @@ bool ClientHints::can_leave_avoided_nodes() const {
 
 // kafkajs, which sends no software name, rejoins its group after any error.
 bool ClientHints::can_refuse_consumer() const {
-  return context_->migration.is_active() && session_->software != Software::kUnnamed &&
-         role_ != Role::kOtherProducer;
+  return context_->migration.is_active() && has_software_name() && role_ != Role::kOtherProducer;
 }
 
 bool ClientHints::should_refuse_fetch(GroupId group) {

@@ -20,6 +20,8 @@ using namespace protocol;
 
 constexpr ApiVersion kFirstReadReplicaVersion = 11;
 constexpr ApiVersion kLastKafkajsVersion = 11;
+// Earlier versions cannot carry the address of the leader that they name.
+constexpr ApiVersion kFirstLeaderHintVersion = 16;
 constexpr std::int32_t kMaxWaitMs = 60'000;
 // Partitions wait this much longer than the client asked, so that the connection's later Fetch
 // requests can adopt the waits. It also bounds the age of a reported log start offset.
@@ -154,7 +156,7 @@ class FetchOperation final : public FetchWaits::Listener,
   std::optional<NodeId> claim_read_replica(GroupId group) {
     const std::optional<MonotonicTime> shedding_time = context_.migration.get_shedding_time();
     if (!shedding_time || call_->frame.version < kFirstReadReplicaVersion ||
-        call_->get_connection().get_session().software == ClientSoftware::kUnnamed) {
+        !call_->get_connection().get_hints().has_software_name()) {
       return std::nullopt;
     }
     const PartitionInfo partition = context_.backend.describe_partition(group);
@@ -173,6 +175,7 @@ class FetchOperation final : public FetchWaits::Listener,
     if (error == kStorageError && call_->frame.version < 6) error = kNotLeaderOrFollower;
     result.error = error;
     if ((error == kNotLeaderOrFollower || error == kFencedLeaderEpoch) &&
+        call_->frame.version >= kFirstLeaderHintVersion &&
         !call_->get_connection().get_hints().is_refresh_expected()) {
       result.current_leader = context_.add_leader_hint(group, response_.node_endpoints);
     }

@@ -285,6 +285,16 @@ TEST_F(ClientHint, AdvertisesRebootstrapOnlyWhenEveryReleaseHasIt) {
   }
 }
 
+// Bug 4238. KafkaJS sends ApiVersions only on its first connection.
+TEST_F(ClientHint, ShedsNoConsumerThatHasSentNoApiVersions) {
+  const FetchRequest request{.topics = {{.name = kTopic, .partitions = {{.index = 0}}}}};
+  backend.forwarded_groups = {get_partition(0)};
+  server->move_clients({}, true);
+  world.run_for(100ms);
+  EXPECT_EQ(get_first_partition(client.call_broker(request, 11)).preferred_read_replica, -1);
+  EXPECT_EQ(fetch_partition(), kNoError);
+}
+
 TEST_F(ClientHint, ShedsConsumerWithoutErrorAndRefusesItIfItStays) {
   name_software("librdkafka");
   const FetchRequest request{.topics = {{.name = kTopic, .partitions = {{.index = 0}}}}};

@@ -48,16 +48,26 @@ FetchRequest make_stale_long_poll() {
 }
 
 TEST_F(EpochValidation, FetchIsFencedOnceItsErrorCanNameTheNewLeader) {
-  consumer.send_request(make_stale_long_poll(), 12);
+  FetchRequest request = make_stale_long_poll();
+  request.topics[0].topic_id = {7, kFirstUserTopic.value};
+  consumer.send_request(request, 16);
   world.run_for(100ms);
   EXPECT_TRUE(consumer.frames.empty());
   backend.partitions[get_partition(0)] = {NodeId(2), LeaderEpoch(30)};
   world.run_for(10ms);
   ASSERT_FALSE(consumer.frames.empty());
-  const auto result = get_first_partition(consumer.receive_response<FetchRequest>(12));
+  const auto result = get_first_partition(consumer.receive_response<FetchRequest>(16));
   EXPECT_EQ(result.error, kFencedLeaderEpoch);
   ASSERT_TRUE(result.current_leader);
   EXPECT_TRUE(result.records.empty());
+}
+
+// Bug 4237.
+TEST_F(EpochValidation, FetchNamesNoLeaderWithoutItsAddress) {
+  backend.partitions[get_partition(0)] = {NodeId(2), LeaderEpoch(30)};
+  const auto result = get_first_partition(consumer.call_broker(make_stale_long_poll(), 12));
+  EXPECT_EQ(result.error, kFencedLeaderEpoch);
+  EXPECT_FALSE(result.current_leader);
 }
 
 TEST_F(EpochValidation, UnknownLeaderDelaysNoOtherPartitionAndTheErrorBriefly) {
