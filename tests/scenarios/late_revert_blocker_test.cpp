@@ -204,6 +204,27 @@ TEST_F(LateRevertBlocker, RevertWithoutOneContinuesOnceTheNodesHaveConverted) {
 }
 
 // Bug 4973. No node reports a conversion, because each has a replica of the blocked partition.
+// Bug 4231.
+TEST_F(LateRevertBlocker, OfARestoredGroupDelaysNoFinalize) {
+  finalize_version(kTransactionVersion);
+  cluster.call_operation("upgrade.revert", revert);
+  report_conversion();
+  ASSERT_EQ(formats.floor.value, kTransactionVersion - 1);
+  const MetadataVersion converted_version = cluster.get_metadata().version;
+  cluster.call_operation("upgrade.finalize");
+  cluster.change_report(kFirstGroup, [](GroupReport& report) {
+    report.format_version = FormatVersion{kTransactionVersion};
+    report.revert_blocker = "transactions";
+  });
+  for (std::uint32_t node = 1; node <= 3; ++node) {
+    cluster.view.merge_reports(NodeId{node}, {.node = {.format_level = formats.level,
+                                                       .format_floor = formats.floor,
+                                                       .converted_version = converted_version}});
+  }
+  advance_format_change(cluster.view);
+  EXPECT_EQ(formats.level.value, kTransactionVersion);
+}
+
 TEST_F(LateRevertBlocker, DelaysNoFinalize) {
   finalize_version(2);
   cluster.call_operation("upgrade.revert");

@@ -109,21 +109,27 @@ std::string find_unfinished_step(const ClusterView& view, const std::set<TopicId
   return step;
 }
 
-// Whether the pending finalize undoes a revert that a group blocks. The nodes of that group never
-// report their conversion, but the revert has not lowered their floors.
+// Whether the pending finalize undoes a revert that a group blocks, or that a restored group has
+// missed. The nodes of that group never report their conversion, and never lower their floors.
 bool undoes_blocked_revert(const ClusterView& view) {
   const ClusterMetadata& metadata = view.get_metadata();
-  if (metadata.formats.pending_finalize->previous_floor < metadata.formats.floor) return false;
-  for (const auto& node : view.list_nodes()) {
-    if (view.get_observation(node->id).report.format_floor < metadata.formats.floor) return false;
-  }
-  bool is_blocked = false;
-  metadata.for_each_group([&](GroupId group, const Assignment& /*assignment*/) {
+  const FormatState& formats = metadata.formats;
+  std::set<NodeId> blocked_nodes;
+  metadata.for_each_group([&](GroupId group, const Assignment& assignment) {
     const GroupObservation* report = view.find_serving_report(group);
-    is_blocked |= report != nullptr && !report->revert_blocker.empty() &&
-                  report->format_version > metadata.find_topic(group.topic)->format_version;
+    if (report == nullptr || report->revert_blocker.empty() ||
+        report->format_version <= metadata.find_topic(group.topic)->format_version)
+      return;
+    for (const NodeId node : assignment.list_member_nodes()) blocked_nodes.insert(node);
   });
-  return is_blocked;
+  // After a completed revert, another node can be about to lower the floor that it has reported.
+  const bool was_floor_lowered = formats.pending_finalize->previous_floor < formats.floor;
+  return !blocked_nodes.empty() && std::ranges::all_of(view.list_nodes(), [&](const auto& node) {
+    const NodeReport& report = view.get_observation(node->id).report;
+    return report.format_floor >= formats.floor &&
+           (!was_floor_lowered || blocked_nodes.contains(node->id) ||
+            report.converted_version >= formats.change_version);
+  });
 }
 
 // Returns a condition that delays finalize but ends by itself.
