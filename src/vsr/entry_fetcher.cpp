@@ -14,6 +14,24 @@ NodeId EntryFetcher::choose_source(NodeId preferred,
   return nodes.empty() ? NodeId{} : nodes[failure_count_ % nodes.size()];
 }
 
+NodeId EntryFetcher::choose_acknowledging_donor(NodeId preferred, Op first_op) const {
+  return choose_source(preferred, [&](const Peer& peer) {
+    return !admits_any_donor_ && peer.commit >= first_op && peer.heartbeat.can_acknowledge;
+  });
+}
+
+NodeId EntryFetcher::choose_donor(NodeId preferred, Op first_op) const {
+  if (const NodeId donor = choose_acknowledging_donor(preferred, first_op); donor != NodeId{})
+    return donor;
+  return choose_source(preferred, [&](const Peer& peer) { return peer.commit >= first_op; });
+}
+
+bool EntryFetcher::should_replace_donor(NodeId donor, Op first_op) const {
+  const Peer* peer = peers_.find_peer(donor);
+  return peer != nullptr && !peer->heartbeat.can_acknowledge &&
+         choose_acknowledging_donor({}, first_op) != NodeId{};
+}
+
 std::uint64_t EntryFetcher::start_request(NodeId source, MonotonicTime now) {
   source_ = source;
   retry_time_ = now + reply_timeout_;
@@ -53,7 +71,7 @@ void EntryFetcher::reset_requests() {
   source_ = {};
   retry_time_ = full_disk_retry_time_ = {};
   failure_count_ = 0;
-  needs_state_transfer_ = false;
+  needs_state_transfer_ = admits_any_donor_ = false;
 }
 
 }  // namespace vrlog::vsr

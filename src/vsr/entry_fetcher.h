@@ -22,6 +22,14 @@ class EntryFetcher {
   // Returns a connected peer that is suitable, or NodeId{}. The rotation starts at preferred.
   NodeId choose_source(NodeId preferred, absl::FunctionRef<bool(const Peer&)> is_suitable) const;
 
+  // Like choose_source, for a state transfer. A peer that cannot acknowledge may have a hung disk,
+  // whose reads hold the shard's transfer permits until they time out, so it comes last.
+  NodeId choose_donor(NodeId preferred, Op first_op) const;
+  // Whether donor can no longer acknowledge, and choose_donor has one that can.
+  bool should_replace_donor(NodeId donor, Op first_op) const;
+  // Such a peer can also have the only intact records, so every other attempt admits it.
+  void record_transfer_failure() { admits_any_donor_ = !admits_any_donor_; }
+
   // Returns the request_id.
   std::uint64_t start_request(NodeId source, MonotonicTime now);
   // Ignores the reply to an earlier request.
@@ -43,6 +51,7 @@ class EntryFetcher {
 
  private:
   std::size_t get_round_size() const { return peers_.size() + 1; }
+  NodeId choose_acknowledging_donor(NodeId preferred, Op first_op) const;
 
   const PeerTable& peers_;
   const Duration reply_timeout_;
@@ -52,6 +61,7 @@ class EntryFetcher {
   MonotonicTime full_disk_retry_time_;
   std::size_t failure_count_ = 0;
   bool needs_state_transfer_ = false;
+  bool admits_any_donor_ = false;
 };
 
 }  // namespace vrlog::vsr

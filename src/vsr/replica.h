@@ -149,6 +149,11 @@ class Replica {
   void record_checkpoint(const format::CheckpointId& checkpoint, MonotonicTime now);
   // No reachable peer caches the entries that follow the commit point.
   bool needs_state_transfer() const { return fetcher_.needs_state_transfer(); }
+  // See EntryFetcher.
+  bool should_replace_donor(NodeId donor) const {
+    return needs_state_transfer() && fetcher_.should_replace_donor(donor, commit_ + 1);
+  }
+  void record_transfer_failure() { fetcher_.record_transfer_failure(); }
   // True on a full disk unless the replica needs entries that no peer caches.
   bool should_skip_checkpoint_install() const {
     return is_disk_full_ && !fetcher_.needs_state_transfer();

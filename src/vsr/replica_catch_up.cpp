@@ -47,8 +47,7 @@ void Replica::fetch_entries() {
   }
   const Op first_op = commit_ + 1;
   const std::optional<format::EntryId> missing = find_missing_entry();
-  const NodeId donor = fetcher_.choose_source(
-      current_.target_source, [&](const Peer& peer) { return peer.commit >= first_op; });
+  const NodeId donor = fetcher_.choose_donor(current_.target_source, first_op);
   const NodeId source = fetcher_.choose_source(current_.target_source, [&](const Peer& peer) {
     if (donor == NodeId{}) return missing.has_value();
     return peer.commit >= first_op && peer.first_cached_op <= first_op;

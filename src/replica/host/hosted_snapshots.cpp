@@ -93,6 +93,7 @@ void HostedReplica::repair_state(NodeId donor) {
 bool HostedReplica::is_transfer_obsolete() const {
   if (!transfer_ || !transfer_->can_cancel() || is_installing()) return false;
   if (replica_.get_role() == vsr::Role::kPrimary) return true;
+  if (transfer_commit_ && replica_.should_replace_donor(transfer_->get_donor())) return true;
   const Op commit = replica_.get_commit_id().op;
   if (!transfer_commit_ || commit <= *transfer_commit_ || replica_.needs_state_transfer())
     return false;
@@ -139,6 +140,7 @@ void HostedReplica::install_snapshot(Result<ReplicaSnapshot> snapshot, NodeId do
     snapshot = make_error(ErrorCode::kNoSpace, "the disk is too full to install a snapshot");
   if (!snapshot) {
     hit_probe<"node.state_transfer_failed">();
+    replica_.record_transfer_failure();
     log_warning("event=state_transfer_failed group={} reason={:?}", group_,
                 snapshot.error().message);
     transfer_.reset();

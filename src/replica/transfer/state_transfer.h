@@ -24,6 +24,7 @@ class StateTransfer {
   // False while a chunk is being imported, which would overwrite records that are applied
   // meanwhile.
   bool can_cancel() const { return !is_importing_; }
+  NodeId get_donor() const { return donor_; }
 
  private:
   void verify_donor();
