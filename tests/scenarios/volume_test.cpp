@@ -444,6 +444,27 @@ TEST_F(VolumeMove, ReplicaKeepsItsMembershipAndProof) {
   expect_records("first0 last0 moved0");
 }
 
+// Bug 4210. Without its proof, the replica would wait for node 3.
+TEST(KilledMove, KeepsTheProofAtAnyWrite) {
+  struct Scenario : VolumeMove {
+    void TestBody() override {}
+
+    bool run_move(std::uint64_t write_index) {
+      if (!move_with_fault(write_index, DiskFault::kKill)) return false;
+      start_nodes({1});
+      world.run_for(5s);
+      EXPECT_THAT(cluster.find_replica(1).at("role"), testing::AnyOf("primary", "backup"));
+      return true;
+    }
+  };
+  std::uint64_t write_index = 0;
+  for (; !HasFailure(); ++write_index) {
+    SCOPED_TRACE(fmt::format("write_index={}", write_index));
+    if (!Scenario().run_move(write_index)) break;
+  }
+  EXPECT_GT(write_index, 20);
+}
+
 TEST_F(Volumes, MoveLeavesNoCallOfAVerificationUnanswered) {
   // A call reads one file after another, so it outlasts the close of the source.
   cluster.call_admin(1, "topic.alter",

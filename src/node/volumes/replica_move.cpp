@@ -208,15 +208,16 @@ void ReplicaMove::activate_target() {
   step_ = Step::kActivatingTarget;
   source_->transfer_group(group_, *target_);
   storage::ShardStore& store = target_->get_context().store;
+  // It proves nothing until the record, which follows the entries, has this incarnation.
+  store.witness_replica(
+      group_, {storage::encode_freshness(boot_.durable.identity.incarnation, boot_.is_attested),
+               boot_.known_commit});
   for (const format::Entry& entry : boot_.entries) store.append_entry(entry);
   store.write_state(boot_.durable, guard_step([this] { remove_source(); }));
 }
 
 void ReplicaMove::remove_source() {
   step_ = Step::kRemovingSource;
-  target_->get_context().store.witness_replica(
-      group_, {storage::encode_freshness(boot_.durable.identity.incarnation, boot_.is_attested),
-               boot_.known_commit});
   if (source_ == nullptr) return start_target();
   source_->get_context().store.witness_replica(group_, {});
   source_->delete_superseded_copy(group_, {.is_replaced = true},
