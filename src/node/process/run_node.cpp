@@ -20,13 +20,24 @@ namespace {
 // How often certificates are polled and idle buffers are released.
 constexpr Duration kMaintenanceInterval = 2s;
 
+// A boot makes the saved witness void, so it must not precede a failure to listen. The sockets are
+// closed again, because peers and clients must be refused during the boot, and not left waiting.
+Result<> check_listen_addresses(const NodeOptions& options) {
+  for (const io::Address& address : {options.peer_listen_address, options.kafka_listen_address})
+    TRY(io::ListenerTable().open_listener(address));
+  return {};
+}
+
 Result<> boot_first_process(NodeProcess& process) {
   const NodeConfig& config = process.runtime.get_config();
   // Before the boot, so that `node upgrade` does not take a booting node for one that is down.
   auto upgrade_listener = listen_for_upgrades(config.options);
   const Result<> admin_result = process.runtime.start_admin_server();
   // A second process for a running node fails to listen too, but must report the refusal.
-  if (upgrade_listener) TRY(admin_result);
+  if (upgrade_listener) {
+    TRY(admin_result);
+    TRY(check_listen_addresses(config.options));
+  }
   TRY(process.runtime.boot_node());
   TRY(admin_result);
   TRY(process.runtime.start_accepting_clients());

@@ -1,5 +1,8 @@
 """`vrlog node save-witness` carries a stopped node's proof of freshness across a reboot."""
 
+import socket
+import tomllib
+
 import pytest
 
 from harness.commands import VRLOG, run_command
@@ -27,6 +30,22 @@ def test_rebooted_member_serves_although_another_has_failed_meanwhile(start_faul
     cluster.run_dev("kill", failing_node)
     cluster.start_node(rebooting_node)
     assert append_values(cluster, primary, [b"after"]) > offset
+
+
+@pytest.mark.bug(4212)
+@pytest.mark.parametrize("setting", ["peer_listen_address", "kafka_listen_address"])
+def test_start_that_cannot_listen_keeps_the_saved_witness(start_fault_cluster, setting):
+    cluster = start_fault_cluster(partition_count=1)
+    cluster.run_dev("stop", 1)
+    save_witness(cluster, 1, 0)
+    clear_machine_memory(cluster, [1])
+    config_path = cluster.get_node_directory(1) / "node.toml"
+    host, port = tomllib.loads(config_path.read_text())[setting].rsplit(":", 1)
+    with socket.create_server((host, int(port))):
+        result = run_command(VRLOG, "node", "start", "--config", config_path, expected_status=1)
+    assert "in use" in result.stderr
+    # The command succeeds without a witness in memory only while the saved one is valid.
+    save_witness(cluster, 1, 0)
 
 
 def test_command_fails_without_a_witness(start_fault_cluster):
