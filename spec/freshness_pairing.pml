@@ -23,7 +23,7 @@ byte exclusive_views;
 bit has_cover;
 /* The control group has committed a registration that has let the replica end its promise alone. */
 bit has_withdrawn[REPLICA_COUNT];
-/* The replica's process has started since it last heard its partner fresh and active. */
+/* The replica has restarted, or its lease has expired, since it last heard its partner fresh. */
 bit has_lost_contact[REPLICA_COUNT];
 
 #define has_promised(r) (phase[r] != UNPAIRED && phase[r] != ENDED)
@@ -107,8 +107,8 @@ inline advance_pairing() {
   :: d_step { has_promised(_pid); has_withdrawn[_pid] = may_be_restored(_pid); set_phase(ENDED) }
 #endif
 #ifdef ABSENT_PARTNER
-  /* An attestation, or a learner on the partner's node, ends the promise alone. The partner's disk
-   * and witness keep their phase, and its next process finds them. */
+  /* An attestation, or a learner on the partner's node, ends the promise alone. The partner has
+   * stopped, or its lease has expired. Its disk and witness keep their phase. */
   :: d_step {
        has_promised(_pid) && may_be_restored(_pid) && is_idle;
        has_lost_contact[partner] = 1;

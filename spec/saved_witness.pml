@@ -1,7 +1,8 @@
 /* The proof of one replica of three across reboots, with a witness that a shutdown saves on the
  * disk. Its two peers and the control group are intact, and store the last generation that they
  * have accepted. The disk can be restored to its snapshot at any reboot. An operator attests a
- * current disk only while the process of each peer that has not accepted its boot has ended.
+ * current disk only while the process of each peer that has not accepted its boot has ended. With
+ * a peer as the arbiter, the expiry of the saved witness has the same effect.
  *
  * ARBITER is a peer, 0 or 1, or CONTROL. A generation is a boot count and a unique number. */
 

@@ -5,6 +5,7 @@
   while C was down. A started, and the two reused the offsets of 10 acknowledged records.
 - **Cause:** The attestation ends the promise on one side. A still covered B, although it had not observed B in between.
 - **Fix, model and cost:** Those of [1215](bug-1215-returning-disk-revives-pairing.md).
-- **What remains:** A partner that was only paused or cut off has run all the time. That case is [1913](bug-1913-attested-saved-witness.md).
-- **Tests:** `EndedPairing.CoversNoRestoredDiskAfterAnAttestation`, `Pairing.RestartedMemberDoesNotCoverAnAttestedAndRestoredPartner`.
+- **A partner that was only paused or cut off** has run all the time. Its cover is now a [lease](../design/proof-leases.md), and the attestation waits for its end. That file has the cost and the limits.
+- **Tests:** `EndedPairing.CoversNoRestoredDiskAfterAnAttestation`, `EndedPairing/SilentPartner.*`, `RebootAfterLongAbsence.MayTakeEightMinutesAtAnyTime`, `Pairing.RestartedMemberDoesNotCoverAnAttestedAndRestoredPartner`.
+  Only the cut-off variant of `SilentPartner` fails without the lease: a paused partner finds the release in its socket.
   `Pairing.RestartedMemberCoversAPartnerThatItHasHeard` shows that a restart before the reboot costs nothing.

@@ -72,8 +72,9 @@ Result<> run_save_witness(const Arguments& arguments) {
   storage::DirectoryOptions options = node::make_inspection_options(config.options);
   options.should_lock = true;
   options.volatile_memory = &memory;
-  const std::size_t replica_count = TRY(
-      storage::save_witness(io::get_linux_disk(), options, config.options.list_data_directories()));
+  const std::size_t replica_count = TRY(storage::save_witness(
+      io::get_linux_disk(), options, config.options.list_data_directories(),
+      std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now())));
   if (replica_count == 0) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "witness_directory={} proves no replica fresh; run this as the node's user, "

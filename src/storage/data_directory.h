@@ -45,6 +45,9 @@ struct RecoveredReplica {
   bool is_fresh = false;
   // It would be fresh if this boot were the only one since storage::save_witness.
   bool has_saved_proof = false;
+  // Of the last storage::save_witness, also if that is void here: a snapshot can still have it.
+  // Release 1.6.0 stores none.
+  std::optional<WallTime> witness_save_time;
   // In the previous process, its freshness rested on an attestation alone.
   bool is_attested = false;
   // The head is unknown, and a write that the last power loss tore does not explain that.

@@ -24,6 +24,8 @@ Proofs collect_proofs(const DataDirectory& directory) {
         proofs.founding_proof, shard.image->table->get_witness().get_founding_proof());
     for (const RecoveredReplica& replica : shard.replicas) {
       proofs.replicas[replica.group] = {.is_fresh = replica.is_fresh,
+                                        .has_saved_proof = replica.has_saved_proof,
+                                        .witness_save_time = replica.witness_save_time,
                                         .is_attested = replica.is_attested,
                                         .has_lost_writes = replica.has_lost_writes,
                                         .known_commit = replica.known_commit};
@@ -39,6 +41,8 @@ void apply_proofs(const Proofs& proofs, RecoveredShard& shard) {
   for (RecoveredReplica& replica : shard.replicas) {
     const RecoveredReplica& previous = proofs.replicas.at(replica.group);
     replica.is_fresh = previous.is_fresh;
+    replica.has_saved_proof = previous.has_saved_proof;
+    replica.witness_save_time = previous.witness_save_time;
     replica.is_attested = previous.is_attested;
     replica.has_lost_writes = previous.has_lost_writes;
     replica.known_commit = previous.known_commit;

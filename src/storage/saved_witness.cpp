@@ -12,8 +12,11 @@ namespace vrlog::storage {
 namespace {
 
 // Its content is a list of integers: the topic and partition of each fresh replica of the
-// directory, and then compute_state_checksum. Any boot of any release makes it void.
+// directory, kTimeKey and the time in milliseconds, and then compute_state_checksum. Any boot of
+// any release makes it void.
 constexpr const char* kFileName = "saved-witness";
+// Release 1.6.0 takes it for a topic that it does not have.
+constexpr std::uint64_t kTimeKey = UINT64_MAX;
 
 using Integers = std::vector<std::uint64_t>;
 
@@ -54,10 +57,22 @@ Integers list_proven_replicas(const DataDirectory& directory) {
   return replica_list;
 }
 
+// A proof that is saved again keeps its age.
+WallTime find_save_time(std::span<const DataDirectory> directories, WallTime now) {
+  for (const DataDirectory& directory : directories) {
+    for (const RecoveredShard& shard : directory.shards) {
+      for (const RecoveredReplica& replica : shard.replicas) {
+        if (replica.has_saved_proof) return replica.witness_save_time.value_or(now);
+      }
+    }
+  }
+  return now;
+}
+
 }  // namespace
 
 Result<std::size_t> save_witness(io::Disk& disk, const DirectoryOptions& options,
-                                 const std::vector<std::string>& paths) {
+                                 const std::vector<std::string>& paths, WallTime now) {
   const VolumeSet volumes = TRY(inspect_volumes(disk, options, paths));
   if (!volumes.failures.empty()) return tl::make_unexpected(volumes.failures.begin()->second);
   const std::vector<DataDirectory>& directories = volumes.directories;
@@ -76,10 +91,13 @@ Result<std::size_t> save_witness(io::Disk& disk, const DirectoryOptions& options
     for (const RecoveredShard& shard : directory.shards)
       shard.image->table->get_witness().revoke_proofs();
   }
+  const auto save_time =
+      static_cast<std::uint64_t>(find_save_time(directories, now).time_since_epoch().count());
   std::size_t replica_count = 0;
   for (std::size_t index = 0; index < directories.size(); ++index) {
     Integers& content = replica_lists[index];
     replica_count += content.size() / 2;
+    content.insert(content.end(), {kTimeKey, save_time});
     content.push_back(compute_state_checksum(directories, content));
     TRY(replace_file(disk, directories[index].options.path, kFileName,
                      format::encode_value(content, format::kFormat1)));
@@ -89,7 +107,7 @@ Result<std::size_t> save_witness(io::Disk& disk, const DirectoryOptions& options
 
 void read_saved_witness(io::Disk& disk, std::span<DataDirectory> directories) {
   for (DataDirectory& directory : directories) {
-    if (directory.is_empty || directory.has_proof()) continue;
+    if (directory.is_empty) continue;
     Integers content = read_file(disk, fmt::format("{}/{}", directory.options.path, kFileName))
                            .and_then([](const Buffer& bytes) {
                              return format::decode_value<Integers>(bytes, format::kFormat1);
@@ -98,14 +116,20 @@ void read_saved_witness(io::Disk& disk, std::span<DataDirectory> directories) {
     if (content.size() % 2 == 0) continue;
     const std::uint64_t checksum = content.back();
     content.pop_back();
-    if (checksum != compute_state_checksum(directories, content)) continue;
+    const bool is_valid =
+        !directory.has_proof() && checksum == compute_state_checksum(directories, content);
+    std::optional<WallTime> save_time;
+    if (!content.empty() && content[content.size() - 2] == kTimeKey)
+      save_time = WallTime(std::chrono::milliseconds(content.back()));
     std::set<std::pair<std::uint64_t, std::uint64_t>> groups;
     for (std::size_t index = 0; index < content.size(); index += 2)
       groups.emplace(content[index], content[index + 1]);
     for (RecoveredShard& shard : directory.shards) {
       for (RecoveredReplica& replica : shard.replicas) {
+        replica.witness_save_time = save_time;
         replica.has_saved_proof =
-            replica.state && groups.contains({replica.group.topic.value, replica.group.partition});
+            is_valid && replica.state &&
+            groups.contains({replica.group.topic.value, replica.group.partition});
       }
     }
   }

@@ -12,9 +12,10 @@ namespace vrlog::storage {
 // Requires that no process runs on paths. Returns the number of replicas whose proof is now on the
 // disk. The witness in memory proves nothing afterwards.
 Result<std::size_t> save_witness(io::Disk& disk, const DirectoryOptions& options,
-                                 const std::vector<std::string>& paths);
+                                 const std::vector<std::string>& paths, WallTime now);
 
-// Sets RecoveredReplica::has_saved_proof, unless the directories have changed since save_witness.
+// Sets RecoveredReplica::witness_save_time, and has_saved_proof unless the directories have changed
+// since save_witness.
 void read_saved_witness(io::Disk& disk, std::span<DataDirectory> directories);
 
 }  // namespace vrlog::storage

@@ -19,6 +19,12 @@ inline constexpr int kQuiescentIntervalFactor = 4;
 // failure timeouts. Such a node is usually overloaded, and a view change would add to its load.
 inline constexpr int kReplicaTimeoutFactor = 20;
 
+// A partner's cover and a control replica's saved witness prove a rebooted disk for at most this
+// long. See journal/design/proof-leases.md.
+inline constexpr Duration kProofLeaseDuration = 10min;
+// An attestation waits this much longer, because the clocks of two machines differ.
+inline constexpr Duration kProofLeaseMargin = 10s;
+
 // The members that a replica needs after a boot, when its disk may have been rolled back.
 enum class ColdStartQuorum : std::uint8_t {
   kMajority,

@@ -60,6 +60,7 @@ void Replica::start_protocol(MonotonicTime now) {
   CHECK(!is_started_, "group={}", group_);
   is_started_ = true;
   host_time_ = now;
+  cover_lease_.record_grant(now);
   restart_view_deadline();
   detect_failed_peers();
   advance_protocol();

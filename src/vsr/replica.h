@@ -6,6 +6,7 @@
 
 #include "format/features.h"
 #include "vsr/boot_state.h"
+#include "vsr/cover_lease.h"
 #include "vsr/effects.h"
 #include "vsr/entry_fetcher.h"
 #include "vsr/leadership_policy.h"
@@ -187,6 +188,9 @@ class Replica {
   // Whether the replica on node, a member or a learner, has told this boot its view.
   bool has_reported_since_boot(NodeId node) const;
   bool has_report_of_fresh_member(NodeId node) const;
+  // Whether this replica has been active for the replica timeout without a frame of the one on
+  // node.
+  bool has_peer_timed_out(NodeId node) const;
   // Since this boot, the host has learned that the group never left the replica's present epoch.
   void confirm_epoch(MonotonicTime now);
   // The nodes whose answers the host needs for confirm_epoch. get_status names them.
@@ -226,7 +230,11 @@ class Replica {
   void accept_freshness_proof(MonotonicTime now);
   // The same on an operator's word. It also ends a promise to a partner that cannot release it.
   void confirm_freshness(MonotonicTime now);
-  // Returns the time after now from which handle_tick starts a pairing, or Duration::max().
+  // Returns for how long after now an absent partner that still runs can cover a restored copy of
+  // this disk, if confirm_freshness would end the promise to it. Otherwise returns zero.
+  Duration get_remaining_cover_duration(MonotonicTime now) const;
+  // Returns the time after now from which handle_tick starts a pairing or renews a cover, or
+  // Duration::max().
   Duration get_pairing_delay(MonotonicTime now) const;
   // Returns the member that a present or future pairing excludes, or NodeId{}. Except in the
   // control group, the host keeps the replica informed of that node's registration.
@@ -323,6 +331,7 @@ class Replica {
     std::optional<StateDigest> digest;
     std::uint64_t nonce_renewal_count = 0;
     format::Pairing pairing;
+    std::uint64_t lease_nonce = 0;
     bool covers_partner = false;
     bool is_covered = false;
 
@@ -481,6 +490,7 @@ class Replica {
   void release_partner();
   void end_pairing();
   void start_pairing();
+  void renew_cover(const Peer& partner);
   void continue_pairing();
   void advance_pairing();
 
@@ -574,8 +584,7 @@ class Replica {
   // From confirm_freshness until the replica is a member with the durable log of a view.
   bool is_attested_;
   format::Pairing pairing_;
-  // Since its boot, this replica has heard its partner fresh and keeping its promise.
-  bool has_observed_partner_ = false;
+  CoverLease cover_lease_;
   Registration registration_;
   // The host's time since which exactly one other member has not been heard.
   std::optional<MonotonicTime> absence_start_time_;

@@ -123,6 +123,7 @@ Replica::Announcement Replica::make_announcement() const {
           .digest = digest_,
           .nonce_renewal_count = peers_.get_renewal_count(),
           .pairing = get_durable_state().pairing,
+          .lease_nonce = cover_lease_.get_nonce(),
           .covers_partner = covers_partner(),
           .is_covered = is_covered_by_partner()};
 }

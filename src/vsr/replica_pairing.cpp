@@ -66,10 +66,15 @@ bool Replica::is_promise_outdated() const {
          registration_.node == find_third_member();
 }
 
-// While this replica did not run, an attestation or a learner on its node may have let the partner
-// end its promise alone. A restore of the partner's disk would bring that promise back.
+// The partner can end its promise alone, and a restore of its disk would bring that promise back.
+// It does so only after this replica has stopped, or after its lease has expired.
 bool Replica::covers_partner() const {
-  return is_fresh() && pairing_.phase == kPaired && has_observed_partner_;
+  return is_fresh() && pairing_.phase == kPaired && cover_lease_.is_held(host_time_);
+}
+
+Duration Replica::get_remaining_cover_duration(MonotonicTime now) const {
+  if (!awaits_partner()) return {};
+  return std::max(cover_lease_.get_partner_deadline() - now, Duration::zero());
 }
 
 // If true, the partner holds every committed entry, and knows of every view that has started.
@@ -129,6 +134,8 @@ const Peer* Replica::find_pairing_candidate() const {
 }
 
 Duration Replica::get_pairing_delay(MonotonicTime now) const {
+  if (is_primary() && pairing_.is_active())
+    return std::max(cover_lease_.get_renewal_time(), now) - now;
   if (!is_primary() || pairing_.has_partner() || !absence_start_time_ || !allows_pairing())
     return Duration::max();
   return *absence_start_time_ + options_.pairing_delay - now;
@@ -140,6 +147,10 @@ void Replica::set_pairing(Pairing pairing) {
              group_, pairing_.partner);
   }
   if (!pairing.has_partner()) absence_start_time_.reset();
+  if (pairing.phase == kPromised) {
+    cover_lease_ = {};
+    cover_lease_.record_grant(host_time_);
+  }
   pairing_ = pairing;
   writes_.mark_state_changed();
   needs_advance_ = true;
@@ -179,6 +190,15 @@ void Replica::start_pairing() {
     promise_partner(std::max(pairing_.round, candidate->heartbeat.pairing.round), candidate->node);
 }
 
+// A partner that has rebooted within the lease stays covered for as long as it is heard.
+void Replica::renew_cover(const Peer& partner) {
+  if (!pairing_.is_active() || !shares_pairing(partner)) return;
+  if (partner.is_fresh() || covers_partner()) cover_lease_.record_reply(partner);
+  if (!partner.is_heard() || !cover_lease_.is_request_due(host_time_)) return;
+  peers_.advance_nonces();
+  cover_lease_.record_request(partner.nonce, host_time_);
+}
+
 void Replica::continue_pairing() {
   // The host supplies the target some time after the boot.
   if (format_policy_.target != FormatVersion{} && !allows_pairing()) release_partner();
@@ -186,13 +206,16 @@ void Replica::continue_pairing() {
   if (options_.cold_start_quorum == ColdStartQuorum::kMajority || is_promise_outdated())
     return end_pairing();
   const Peer* partner = peers_.find_peer(pairing_.partner);
-  if (partner == nullptr || !partner->echoes_nonce()) return;
+  if (partner == nullptr) return;
+  if (get_durable_state().pairing.is_active())
+    cover_lease_.record_grant(partner->receive_host_time);
+  if (!partner->echoes_nonce()) return;
   const Pairing& other = partner->heartbeat.pairing;
   // A durable record never returns to an earlier phase, unless it is restored and so not fresh.
   const bool is_released =
       other.round > pairing_.round || (other.round == pairing_.round && other.phase == kReleasing);
   if (is_released || !partner->is_member()) return end_pairing();
-  has_observed_partner_ |= shares_pairing(*partner) && partner->is_fresh();
+  renew_cover(*partner);
   // Before its promise, the partner may have committed with the third member.
   const bool holds_commits = get_durable_op() >= partner->heartbeat.commit.op || is_primary();
   if (pairing_.phase == kPromised && shares_pairing(*partner) && works_in_view_with(*partner) &&

@@ -24,7 +24,7 @@ Result<std::size_t> save_witness(FaultCluster& cluster, int index) {
       storage::save_witness(node.machine.start_process().get_loop().get_disk(),
                             {.support = node::make_format_support(node.options.format_versions),
                              .volatile_memory = node.memory},
-                            node.options.list_data_directories());
+                            node.options.list_data_directories(), node.machine.get_wall_time());
   node.kill_process();
   return replica_count;
 }
@@ -41,6 +41,18 @@ void boot_from_image(FaultCluster& cluster, int index, const DiskImage& image) {
   cluster.power_off_nodes({index});
   cluster.get_files(index).restore_image(image, RestoreLevel::kBlock);
   cluster.start_nodes({index});
+}
+
+// A lease of a silent member ends within 11 minutes.
+void attest_when_permitted(FaultCluster& cluster, int node) {
+  for (Duration delay{}; delay <= 11min; delay += 5s) {
+    const Json failures =
+        cluster.call_admin(node, "node.attest_disk", {{"node_ids", {node}}}).at("failures");
+    if (failures.empty()) return;
+    ASSERT_THAT(failures.dump(), testing::HasSubstr("is silent"));
+    cluster.run_for(5s);
+  }
+  FAIL() << "node=" << node << " refuses the attestation";
 }
 
 TEST(RebootAfterLongAbsence, OfEitherMemberNeedsNoAttestation) {
@@ -65,6 +77,18 @@ TEST(RebootAfterLongAbsence, LetsTheAbsentMemberReplaceAFailedOneOnceItHasRegist
   cluster.kill_nodes({4});
   cluster.start_nodes({6});
   EXPECT_TRUE(is_serving(cluster, 5));
+}
+
+TEST(RebootAfterLongAbsence, LetsTheAbsentMemberOfThreeNodesReplaceAFailedOne) {
+  FaultCluster cluster;
+  cluster.kill_nodes({3});
+  cluster.run_for(1min);
+  cluster.kill_nodes({1});
+  cluster.start_nodes({3});
+  const bool is_available = is_serving(cluster, 2);
+  expect_known_bug(4209, [&] { EXPECT_TRUE(is_available); });
+  cluster.call_admin(2, "node.attest_disk", {{"node_ids", {2}}});
+  EXPECT_TRUE(is_serving(cluster, 2));
 }
 
 TEST(RebootAfterLongAbsence, AllowsARevertAndAReplacement) {
@@ -133,6 +157,69 @@ TEST(EndedPairing, CoversNoRestoredDiskAfterAnAttestation) {
   cluster.run_for(2s);
   cluster.call_admin(2, "node.attest_disk", {{"node_ids", {2}}});
   expect_no_loss_after_restore(cluster, image);
+}
+
+// Bug 1216. The parameter is whether node 1 is paused, or else cut off.
+class SilentPartner : public testing::TestWithParam<bool> {};
+
+TEST_P(SilentPartner, CoversNoRestoredDiskAfterAnAttestation) {
+  FaultCluster cluster;
+  cluster.kill_nodes({3});
+  cluster.run_for(3min);
+  GetParam() ? cluster.set_paused({1}, true) : cluster.cut_links({1}, {2, 3});
+  cluster.run_for(1s);
+  const DiskImage image = cluster.get_files(2).capture_image();
+  cluster.start_nodes({3});
+  cluster.run_for(2s);
+  attest_when_permitted(cluster, 2);
+  cluster.append_value(2, "acknowledged");
+  cluster.kill_nodes({3});
+  boot_from_image(cluster, 2, image);
+  GetParam() ? cluster.set_paused({1}, false) : cluster.heal_links();
+  EXPECT_FALSE(is_serving(cluster, 1));
+  cluster.start_nodes({3});
+  cluster.wait_until_recovered();
+  EXPECT_EQ(cluster.read_values(1), Values{"acknowledged"});
+}
+
+INSTANTIATE_TEST_SUITE_P(EndedPairing, SilentPartner, testing::Bool());
+
+TEST(EndedPairing, NeedsNoLeaseToExpireBesideAWipedPartner) {
+  FaultCluster cluster;
+  cluster.kill_nodes({3});
+  cluster.run_for(1min);
+  cluster.power_off_nodes({1});
+  cluster.get_node(1).wipe_disk();
+  cluster.start_nodes({1, 3});
+  cluster.run_for(15s);
+  cluster.call_admin(2, "node.attest_disk", {{"node_ids", {2}}});
+  EXPECT_TRUE(is_serving(cluster, 2));
+}
+
+// The replicas are idle, and no audit activates them.
+TEST(RebootAfterLongAbsence, MayTakeEightMinutesAtAnyTime) {
+  FaultClusterOptions options = kSeparateControlGroup;
+  options.node_options.idle_audit_rate = 0;
+  FaultCluster cluster(options);
+  cluster.kill_nodes({6});
+  for (const int node : {4, 5}) {
+    cluster.run_for(4min);
+    cluster.power_off_nodes({node});
+    cluster.run_for(8min);
+    cluster.start_nodes({node});
+    ASSERT_TRUE(is_serving(cluster, node)) << node;
+  }
+}
+
+// Bug 4211.
+TEST(CleanShutdown, SurvivesAFailureDespiteAnotherShardCountAndAnyDowntime) {
+  FaultCluster cluster(kSeparateControlGroup);
+  shut_down_machine(cluster, 5);
+  cluster.power_off_nodes({4});
+  cluster.get_node(5).shard_count = 2;
+  cluster.get_node(5).machine.shift_wall_clock(1h);
+  cluster.start_nodes({5});
+  EXPECT_TRUE(is_serving(cluster, 5));
 }
 
 TEST(CleanShutdown, SurvivesTheFailureOfEitherOtherMember) {
@@ -213,7 +300,7 @@ class AttestedSavedWitness : public testing::Test {
   void attest_and_restore_node_2() {
     cluster.start_nodes({2});
     ASSERT_FALSE(is_serving(cluster, 2));
-    cluster.call_admin(2, "node.attest_disk", {{"node_ids", {2}}});
+    attest_when_permitted(cluster, 2);
     cluster.append_value(2, "acknowledged");
     cluster.kill_nodes({3});
     boot_from_image(cluster, 2, image);
@@ -238,7 +325,24 @@ TEST_F(AttestedSavedWitness, IsNoProofForAnArbiterThatWasCutOff) {
   cluster.cut_links({1}, {2, 3});
   attest_and_restore_node_2();
   cluster.heal_links();
-  const bool is_offset_reused = is_serving(cluster, 1);
+  EXPECT_FALSE(is_serving(cluster, 1));
+  cluster.start_nodes({3});
+  cluster.wait_until_recovered();
+  EXPECT_EQ(cluster.read_values(1).at(0), "acknowledged");
+}
+
+// The attested boot of node 5 never registers, so the control group accepts a second one.
+TEST_F(SavedWitness, OfAPartitionIsNoProofAfterAnAttestedBootWithoutAControlQuorum) {
+  const DiskImage image = shut_down_machine(cluster, 5);
+  cluster.cut_links({5, 6}, {1, 2, 3, 4});
+  cluster.start_nodes({5});
+  ASSERT_FALSE(is_serving(cluster, 5));
+  attest_when_permitted(cluster, 5);
+  cluster.append_value(5, "acknowledged");
+  cluster.kill_nodes({6});
+  boot_from_image(cluster, 5, image);
+  cluster.heal_links();
+  const bool is_offset_reused = is_serving(cluster, 4);
   expect_known_bug(1913, [&] { EXPECT_FALSE(is_offset_reused); });
 }
 

@@ -49,6 +49,7 @@ class AssignmentFollower final : replica::AssignmentSource {
   // The first call also starts the recovered replicas.
   void apply_metadata(std::shared_ptr<const control::ClusterMetadata> metadata);
   bool is_process_registered() const;
+  const SavedProofs& get_saved_proofs() const { return saved_proofs_; }
   void update_format_policy(replica::HostedReplica& replica) const;
   // Returns a partition that this node leads and whose producer table is full.
   std::optional<GroupId> find_full_producer_table() const;

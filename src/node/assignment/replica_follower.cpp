@@ -90,7 +90,8 @@ void ReplicaFollower::confirm_restore(const replica::HostedReplica& replica) {
 void ReplicaFollower::supply_freshness_evidence(replica::HostedReplica& replica) {
   const vsr::Replica& protocol = replica.get_protocol();
   if (owner_.saved_proofs_.claim_proof(protocol, get_metadata(), owner_.dependencies_.view,
-                                       owner_.is_process_registered()))
+                                       owner_.is_process_registered(),
+                                       get_context().loop.get_wall_time()))
     replica.send_event(std::mem_fn(&vsr::Replica::accept_freshness_proof));
   const NodeId third_member = group_ == kControlGroup ? NodeId{} : protocol.find_third_member();
   if (third_member == NodeId{}) return;

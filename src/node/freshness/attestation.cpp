@@ -19,6 +19,52 @@ Result<std::vector<NodeId>> parse_node_ids(const nlohmann::json& json) {
                     nodes.size(), kMaxNodeCount);
 }
 
+// A node is asked to connect several times a second.
+bool has_process_ended(const Shard& shard, NodeId node) {
+  constexpr Duration kMaxRefusalAge = 2s;
+  const ClusterView& view = shard.get_view();
+  const auto refusal = view.refusal_times.find(node);
+  return refusal != view.refusal_times.end() && view.reset_times.contains(node) &&
+         shard.get_loop().get_monotonic_time() - refusal->second <= kMaxRefusalAge;
+}
+
+// A connection to a node that is paused or cut off ends before the replica timeout.
+bool has_replica_ended(Shard& shard, const vsr::Replica& protocol, NodeId node) {
+  return has_process_ended(shard, node) ||
+         (protocol.has_peer_timed_out(node) &&
+          shard.get_network().is_connected(node, net::Lane::kReplication));
+}
+
+// An absent member that is only paused or cut off does not learn of the attestation. Until its
+// lease expires, it would vouch for a snapshot of this disk from before it.
+Result<> check_leases_expired(Shard& shard) {
+  const ShardReplicas& replicas = *shard.get_replicas();
+  const MonotonicTime now = shard.get_loop().get_monotonic_time();
+  std::pair<Duration, NodeId> longest;
+  replicas.for_each_replica([&](const replica::HostedReplica& replica) {
+    const vsr::Replica& protocol = replica.get_protocol();
+    const auto add_lease = [&](Duration duration, NodeId node) {
+      if (!has_replica_ended(shard, protocol, node)) longest = std::max(longest, {duration, node});
+    };
+    add_lease(protocol.get_remaining_cover_duration(now),
+              protocol.get_durable_state().pairing.partner);
+    if (replica.get_group() != kControlGroup || !protocol.needs_freshness_proof() ||
+        protocol.get_membership().members.size() != 3)
+      return;
+    for (const format::Member& member : protocol.get_membership().members) {
+      if (member.node != shard.get_options().node_id &&
+          !protocol.has_reported_since_boot(member.node))
+        add_lease(replicas.get_remaining_saved_proof_duration(), member.node);
+    }
+  });
+  if (longest.first == Duration::zero()) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "node {0} is silent, and if it still runs, it can vouch for an older copy of "
+                    "this disk for {1} s more; repeat the command then, or once node {0} refuses "
+                    "connections because its process has ended",
+                    longest.second, std::chrono::ceil<std::chrono::seconds>(longest.first).count());
+}
+
 Result<> check_attestable(const PeerGenerations& generations, Shard& shard) {
   if (shard.get_replicas() == nullptr)
     return make_error(ErrorCode::kUnavailable, "the process has released its data directory");
@@ -34,7 +80,7 @@ Result<> check_attestable(const PeerGenerations& generations, Shard& shard) {
                       "its disk was restored from an older state; start the other members of its "
                       "groups, from which it recovers");
   }
-  if (unmerged_nodes.empty()) return {};
+  if (unmerged_nodes.empty()) return check_leases_expired(shard);
   return make_error(ErrorCode::kFailedPrecondition,
                     "it has lost peer-generations.frame and needs the copies of nodes [{}]; start "
                     "those, or, if no disk of any member was cloned or "

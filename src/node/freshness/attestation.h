@@ -12,7 +12,7 @@ void attest_disks(control::Agent& agent, const nlohmann::json& arguments,
                   control::Agent::AdminCallback on_done);
 
 // Makes every replica of this process fresh. It changes nothing if any is known to be restored,
-// or may have forgotten the clone of another member.
+// may have forgotten the clone of another member, or has an absent member with a running lease.
 void attest_local_disk(const ShardSet& shards, const PeerGenerations& generations,
                        Function<void(Result<>)> on_done);
 

@@ -13,6 +13,7 @@ NodeId choose_arbiter(const format::DurableState& state) {
 
 SavedProofs::SavedProofs(const storage::RecoveredShard& shard) {
   for (const storage::RecoveredReplica& replica : shard.replicas) {
+    if (replica.group == kControlGroup) save_time_ = replica.witness_save_time;
     if (!replica.has_saved_proof) continue;
     const format::DurableState& state = *replica.state;
     // Of five members, an earlier boot can have become fresh unheard by any one.
@@ -29,9 +30,18 @@ void SavedProofs::record_shutdown_processes(const control::ClusterMetadata& meta
   for (const auto& [id, node] : metadata.nodes) shutdown_processes_[id] = node->process_id;
 }
 
+// A clock that is behind the time of the shutdown says nothing about the age of the proof.
+Duration SavedProofs::get_remaining_duration(WallTime now) const {
+  constexpr Duration kDuration = vsr::kProofLeaseDuration + vsr::kProofLeaseMargin;
+  if (!save_time_ || now < *save_time_ ||
+      *save_time_ <= now - std::chrono::ceil<std::chrono::milliseconds>(kDuration))
+    return {};
+  return kDuration - (now - *save_time_);
+}
+
 bool SavedProofs::claim_proof(const vsr::Replica& protocol,
                               const control::ClusterMetadata& metadata, const ClusterView& view,
-                              bool is_registered) {
+                              bool is_registered, WallTime now) {
   const format::DurableState& state = protocol.get_durable_state();
   const auto found = proofs_.find(state.group);
   if (found == proofs_.end()) return false;
@@ -49,7 +59,10 @@ bool SavedProofs::claim_proof(const vsr::Replica& protocol,
            process->second == shutdown_process->second;
   };
   if (proof.arbiter != NodeId{}) {
-    if (!has_accepted_boot(proof.arbiter)) return false;
+    const bool has_expired =
+        save_time_ &&
+        *save_time_ <= now - std::chrono::ceil<std::chrono::milliseconds>(vsr::kProofLeaseDuration);
+    if (has_expired || !has_accepted_boot(proof.arbiter)) return false;
   } else {
     // An earlier boot that never registered has been heard by both other members, which refuse
     // this one. A node that a move adds need not have heard it.

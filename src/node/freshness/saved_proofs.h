@@ -13,7 +13,8 @@ namespace vrlog::node {
 // control group, one other member.
 //
 // An attestation bypasses the arbiter. It is given while a member is gone, so a member counts only
-// if its process has run since the shutdown.
+// if its process has run since the shutdown. The member may also be paused or cut off, so the proof
+// of a control replica expires, and an attestation waits for that.
 class SavedProofs {
  public:
   explicit SavedProofs(const storage::RecoveredShard& shard);
@@ -23,7 +24,9 @@ class SavedProofs {
   // Returns true, once, when the arbiter of protocol has accepted this boot. is_registered says
   // that metadata includes the registration of this process.
   bool claim_proof(const vsr::Replica& protocol, const control::ClusterMetadata& metadata,
-                   const ClusterView& view, bool is_registered);
+                   const ClusterView& view, bool is_registered, WallTime now);
+  // Returns for how long a copy of this disk can still prove its control replica, at most.
+  Duration get_remaining_duration(WallTime now) const;
 
  private:
   struct Proof {
@@ -34,6 +37,8 @@ class SavedProofs {
   };
 
   std::map<GroupId, Proof> proofs_;
+  // That of the control replica.
+  std::optional<WallTime> save_time_;
   std::map<NodeId, net::ProcessId> shutdown_processes_;
 };
 

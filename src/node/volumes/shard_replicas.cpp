@@ -101,6 +101,14 @@ std::optional<GroupId> ShardReplicas::find_full_producer_table() const {
   return std::nullopt;
 }
 
+Duration ShardReplicas::get_remaining_saved_proof_duration() const {
+  const WallTime now = dependencies_.loop.get_wall_time();
+  Duration duration{};
+  for (const auto& part : parts_)
+    duration = std::max(duration, part->follower.get_saved_proofs().get_remaining_duration(now));
+  return duration;
+}
+
 void ShardReplicas::place_replica(GroupId group, const control::Assignment* assignment) {
   if (assignment == nullptr || !assignment->includes_node(dependencies_.options.node_id) ||
       storage::get_shard_index(group, dependencies_.shard_count) != dependencies_.shard_index ||

@@ -65,6 +65,8 @@ class ShardReplicas {
         [group](const replica::ReplicaSet& set) { return set.find_unusable_segments(group); });
   }
   std::optional<GroupId> find_full_producer_table() const;
+  // See SavedProofs::get_remaining_duration.
+  Duration get_remaining_saved_proof_duration() const;
   void update_format_policies() const;
   bool are_all_disks_full() const {
     return !search_sets(
