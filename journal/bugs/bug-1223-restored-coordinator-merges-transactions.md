@@ -9,4 +9,5 @@
 - **Tests:** `RestoredCoordinator.*`.
 - **Cost:** No format changes. The first transaction of an ID after a change of primary takes one more replicated round, and its first InitProducerId skips up to 32 epochs.
   A partition no longer reads a transactional epoch as the age of its producer ID, which would have delayed such producers by 30 s after a topic's recreation.
-- **Remains:** The commit of the transaction that was open at the failure can be acknowledged although the loss has removed that transaction. The design says what would end that.
+- **Remains:** The commit of the transaction that was open at the failure can be acknowledged although the loss has removed that transaction. The design says what would end that, and
+  `RestoredCoordinator.CommitOfALostTransactionIsRefusedOrVisible` is its expected failure.

@@ -1,4 +1,5 @@
 // Bug 1223: a coordinator resumes from an older record, while its participants are intact.
+#include "../../scenarios/known_bug.h"
 #include "partition/initial_epoch.h"
 #include "transaction_fixture.h"
 
@@ -50,6 +51,16 @@ TEST_F(RestoredCoordinator, NewTransactionsDoNotJoinALostOne) {
     for (int index = 0; index < 5; ++index) commit_value(expected.emplace_back("later"));
     EXPECT_EQ(read_committed(0), expected);
   }
+}
+
+TEST_F(RestoredCoordinator, CommitOfALostTransactionIsRefusedOrVisible) {
+  commit_value("old");
+  back_up_record();
+  ASSERT_EQ(producer.write_record(0, "lost"), kNoError);
+  restore_record();
+  const bool is_acknowledged = producer.commit_transaction() == kNoError;
+  const Values values = read_committed(0);
+  expect_known_bug(1223, [&] { EXPECT_EQ(values.back() == "lost", is_acknowledged); });
 }
 
 TEST_F(RestoredCoordinator, NewProducerDoesNotGetTheLostEpoch) {
