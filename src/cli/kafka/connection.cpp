@@ -3,7 +3,7 @@
 #include <openssl/rand.h>
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
-#include <poll.h>
+#include <sys/socket.h>
 
 #include "kafka/protocol/sasl.h"
 #include "kafka/security/sasl_client.h"
@@ -103,6 +103,34 @@ Result<> KafkaConnection::authenticate_user(const KafkaCredentials& credentials)
   return {};
 }
 
+void KafkaConnection::relay_bytes(int local_socket) {
+  std::vector<std::uint8_t> buffer(std::size_t{256} << 10U);
+  while (true) {
+    const ssize_t request_size = recv(local_socket, buffer.data(), buffer.size(), MSG_DONTWAIT);
+    if (request_size == 0 || (request_size < 0 && errno != EAGAIN)) return;
+    if (request_size > 0 && !write_bytes(Bytes(buffer).first(request_size))) return;
+    if (std::size_t size = 0;
+        BIO_read_ex(socket_.get(), buffer.data(), buffer.size(), &size) == 1) {
+      for (Bytes rest = Bytes(buffer).first(size); !rest.empty();) {
+        const ssize_t sent_size = send(local_socket, rest.data(), rest.size(), MSG_NOSIGNAL);
+        if (sent_size < 0) return;
+        rest = rest.subspan(sent_size);
+      }
+      continue;
+    }
+    if (!BIO_should_retry(socket_.get())) return;
+    std::array<pollfd, 2> requests{{{.fd = local_socket, .events = POLLIN}, make_poll_request()}};
+    poll(requests.data(), requests.size(), -1);
+  }
+}
+
+pollfd KafkaConnection::make_poll_request() const {
+  pollfd request{};
+  request.fd = BIO_get_fd(socket_.get(), nullptr);
+  request.events = BIO_should_read(socket_.get()) ? POLLIN : POLLOUT;
+  return request;
+}
+
 Result<> KafkaConnection::write_bytes(Bytes request) {
   while (!request.empty()) {
     std::size_t size = 0;
@@ -141,9 +169,7 @@ Result<> KafkaConnection::wait_for_socket() {
   if (!BIO_should_retry(socket_.get())) {
     return make_error(ErrorCode::kUnavailable, "{}: {}", address_, describe_openssl_error());
   }
-  pollfd request{};
-  request.fd = BIO_get_fd(socket_.get(), nullptr);
-  request.events = BIO_should_read(socket_.get()) ? POLLIN : POLLOUT;
+  pollfd request = make_poll_request();
   if (poll(&request, 1, timeout_ / 1ms) != 0) return {};
   return make_error(ErrorCode::kUnavailable, "{}: no response within {}", address_,
                     node::format_duration(timeout_));

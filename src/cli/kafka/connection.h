@@ -1,6 +1,7 @@
 #pragma once
 
 #include <openssl/types.h>
+#include <poll.h>
 
 #include <map>
 #include <memory>
@@ -59,6 +60,9 @@ class KafkaConnection {
                                               ++response_count_);
   }
 
+  // Forwards bytes between the broker and the blocking local_socket, until one of them closes.
+  void relay_bytes(int local_socket);
+
  private:
   // Returns the highest version that both sides support.
   Result<protocol::ApiVersion> select_version(const protocol::Api& api) const;
@@ -68,6 +72,8 @@ class KafkaConnection {
   Result<> write_bytes(Bytes request);
   Result<Buffer> read_frame();
   Result<> read_bytes(MutableBytes output);
+  // For the operation that just failed.
+  pollfd make_poll_request() const;
   // Returns once the operation that just failed can be repeated.
   Result<> wait_for_socket();
 

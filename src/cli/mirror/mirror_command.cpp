@@ -111,8 +111,12 @@ class Mirror {
     Properties properties = context_.options.source_properties;
     // This client reads no record. Its end offsets include the records behind an open transaction.
     properties["isolation.level"] = "read_uncommitted";
-    context_.source = TRY(SourceClient::create_client(std::move(properties)));
-    return {};
+    context_.source = TRY(SourceClient::create_client(properties));
+    if (!has_faulty_scram(properties) || properties.contains(kLoginRelayProperty) ||
+        !context_.source->is_login_refused() || !can_relay_login(properties))
+      return {};
+    context_.options.source_properties[kLoginRelayProperty] = "true";
+    return create_source_client();
   }
 
   // The lag of an earlier run without --follow never expires. It would permit a promotion after a

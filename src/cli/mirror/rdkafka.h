@@ -35,7 +35,7 @@ namespace vrlog::cli {
   FUNCTION(queue_destroy) FUNCTION(queue_new) FUNCTION(queue_poll) FUNCTION(seek) \
   FUNCTION(topic_destroy) FUNCTION(topic_name) FUNCTION(topic_new) \
   FUNCTION(topic_partition_list_add) FUNCTION(topic_partition_list_destroy) \
-  FUNCTION(topic_partition_list_new)
+  FUNCTION(topic_partition_list_new) FUNCTION(conf_set_connect_cb) FUNCTION(version)
 // clang-format on
 
 // The functions are null until load_rdkafka succeeds.

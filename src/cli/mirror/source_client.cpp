@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "cli/mirror/source_probes.h"
+#include "cli/mirror/source_properties.h"
 #include "kafka/protocol/configs.h"
 
 namespace vrlog::cli {
@@ -104,15 +105,27 @@ Result<std::unique_ptr<SourceClient>> SourceClient::create_client(Properties pro
                      {"socket.nagle.disable", "true"},
                      {"socket.timeout.ms", "15000"}});
   auto config = create_config();
-  for (const auto& [name, value] : properties) TRY(set_property(config.get(), name, value));
   auto client = std::make_unique<SourceClient>();
-  client->properties_ = std::move(properties);
+  client->properties_ = properties;
+  if (properties.erase(kLoginRelayProperty) > 0) {
+    client->relay_.emplace(TRY(convert_to_credentials(properties)));
+    properties[kProtocolProperty] = "plaintext";
+    rdkafka::rd_kafka_conf_set_connect_cb(
+        config.get(), [](int socket, const sockaddr*, int, const char* broker, void* opaque) {
+          return static_cast<SourceClient*>(opaque)->relay_.value().connect_socket(socket, broker);
+        });
+  }
+  for (const auto& [name, value] : properties) TRY(set_property(config.get(), name, value));
   rdkafka::rd_kafka_conf_set_opaque(config.get(), client.get());
-  rdkafka::rd_kafka_conf_set_error_cb(
-      config.get(), [](rd_kafka_t*, int error, const char* reason, void* opaque) {
-        if (error != RD_KAFKA_RESP_ERR__ALL_BROKERS_DOWN)
-          static_cast<SourceClient*>(opaque)->connection_error_ = reason;
-      });
+  rdkafka::rd_kafka_conf_set_error_cb(config.get(), [](rd_kafka_t*, int error, const char* reason,
+                                                       void* opaque) {
+    SourceClient& self = *static_cast<SourceClient*>(opaque);
+    if (error != RD_KAFKA_RESP_ERR__ALL_BROKERS_DOWN) self.connection_error_ = reason;
+    if (error != RD_KAFKA_RESP_ERR__AUTHENTICATION) return;
+    self.has_refused_login_ = true;
+    if (has_faulty_scram(self.properties_) && !convert_to_credentials(self.properties_))
+      self.connection_error_ += "; with these properties, Kafka 4 needs librdkafka 2.6.1 for SCRAM";
+  });
   rdkafka::rd_kafka_conf_set_throttle_cb(
       config.get(), [](rd_kafka_t*, const char*, std::int32_t, int throttle_time_ms, void* opaque) {
         MonotonicTime& end_time = static_cast<SourceClient*>(opaque)->throttle_end_time_;
@@ -126,6 +139,16 @@ Result<std::unique_ptr<SourceClient>> SourceClient::create_client(Properties pro
   // The handle owns it now.
   std::ignore = config.release();
   return client;
+}
+
+bool SourceClient::is_login_refused() {
+  constexpr int kPollCount = 40;
+  constexpr int kPollIntervalMs = 50;
+  for (int count = 0; count < kPollCount && !has_refused_login_; ++count) {
+    if (!get_cluster_id(kPollIntervalMs).empty()) return false;
+    rdkafka::rd_kafka_poll(get_handle(), 0);
+  }
+  return has_refused_login_;
 }
 
 rd_kafka_topic_t* SourceClient::get_topic(const std::string& name) {
@@ -240,8 +263,8 @@ std::vector<io::Address> SourceClient::list_broker_addresses() const {
   return addresses;
 }
 
-std::string SourceClient::get_cluster_id() const {
-  char* const text = rdkafka::rd_kafka_clusterid(get_handle(), 0);
+std::string SourceClient::get_cluster_id(int timeout_ms) const {
+  char* const text = rdkafka::rd_kafka_clusterid(get_handle(), timeout_ms);
   std::string cluster_id = text == nullptr ? "" : text;
   rdkafka::rd_kafka_mem_free(get_handle(), text);
   return cluster_id;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cli/mirror/login_relay.h"
 #include "cli/mirror/options.h"
 #include "cli/mirror/partition_id.h"
 #include "cli/mirror/rdkafka.h"
@@ -31,6 +32,8 @@ class SourceClient {
  public:
   static Result<std::unique_ptr<SourceClient>> create_client(Properties properties);
 
+  // Waits briefly for the first connection. Returns whether a broker has refused its login.
+  bool is_login_refused();
   // Returns the topics that the user may describe.
   Result<std::vector<std::string>> list_topics();
   // Returns kNotFound if the topic does not exist.
@@ -43,7 +46,7 @@ class SourceClient {
   // Returns their addresses, starting with the broker that has answered.
   std::vector<io::Address> list_broker_addresses() const;
   // Returns an empty string if the source has sent none.
-  std::string get_cluster_id() const;
+  std::string get_cluster_id(int timeout_ms = 0) const;
   // position is RD_KAFKA_OFFSET_BEGINNING or RD_KAFKA_OFFSET_END.
   Result<OffsetMap> list_offsets(const std::vector<PartitionId>& ids, std::int64_t position);
   // Asks a leader of the last fetch_partition_count.
@@ -82,6 +85,8 @@ class SourceClient {
   // The leader of each partition in the last fetch_partition_count, by index.
   std::map<std::int32_t, std::int32_t> partition_leader_ids_;
   MonotonicTime throttle_end_time_;
+  bool has_refused_login_ = false;
+  std::optional<LoginRelay> relay_;
   RdkafkaPointer<rd_kafka_t> handle_{nullptr, nullptr};
   std::map<std::string, RdkafkaPointer<rd_kafka_topic_t>> topics_;
 };

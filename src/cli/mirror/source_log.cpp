@@ -41,7 +41,9 @@ Result<std::map<PartitionId, Response>> SourceLog::query_leaders(
     });
   });
   if (result) return responses;
-  if (result.error().code != ErrorCode::kUnsupportedVersion)
+  // kPermissionDenied is for a certificate that only librdkafka accepts.
+  if (result.error().code != ErrorCode::kUnsupportedVersion &&
+      result.error().code != ErrorCode::kPermissionDenied)
     return make_error(ErrorCode::kUnavailable, "source: {}", result.error().message);
   credentials_.reset();
   return std::map<PartitionId, Response>();

@@ -11,8 +11,6 @@
 namespace vrlog::cli {
 namespace {
 
-constexpr const char* kProtocolProperty = "security.protocol";
-constexpr const char* kMechanismProperty = "sasl.mechanism";
 constexpr const char* kVerificationProperty = "enable.ssl.certificate.verification";
 
 std::string normalize_property_name(std::string name) {

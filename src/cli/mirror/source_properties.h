@@ -8,6 +8,8 @@
 namespace vrlog::cli {
 
 inline constexpr const char* kBootstrapProperty = "bootstrap.servers";
+inline constexpr const char* kProtocolProperty = "security.protocol";
+inline constexpr const char* kMechanismProperty = "sasl.mechanism";
 
 // Merges --from-config and the other --from options, which take precedence. Refuses a property that
 // would disable one of them. Requires load_rdkafka.
