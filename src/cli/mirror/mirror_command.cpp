@@ -250,7 +250,7 @@ class Mirror {
     std::optional<SourceCommits> admitted;
     if (commits) {
       admitted = commit_barrier_.admit_commits(
-          *std::move(commits), tracker.get_source_ends(),
+          std::exchange(*commits, {}), tracker.get_source_ends(),
           context_.options.should_follow ? kMaxCommitWait : Duration::zero());
     }
     if (TRY(sync_topics(tracker)) != topics) return false;

@@ -187,7 +187,7 @@ Result<> RecordCopier::refresh_histories() {
 
 MirrorResult<> RecordCopier::check_settings(const SourceChunks& chunks) {
   // A vrlog source asks its control group for each request.
-  constexpr Duration kMinRequestInterval = 20ms;
+  constexpr Duration kMinRequestInterval = 5ms;
   std::map<std::string, Properties> expected;
   std::set<std::string> topics;
   for (const auto& [id, chunk] : chunks) {

@@ -79,9 +79,11 @@ MirrorResult<std::map<PartitionId, HistoryDoubt>> SourceVerifier::find_doubts(
   std::map<PartitionId, PartitionRange> gaps;
   for (const auto& [id, tail] : tails) {
     const auto end = ends.find(id);
-    if (end != ends.end() && end->second.end_offset < tail.gap.end) {
+    // An undelete can give a log's records a higher epoch.
+    const bool has_end = end != ends.end() && end->second.leader_epoch <= tail.leader_epoch;
+    if (has_end && end->second.end_offset < tail.gap.end) {
       doubts[id] = {end->second.end_offset};
-    } else if (end != ends.end() && end->second.leader_epoch == tail.leader_epoch) {
+    } else if (has_end && end->second.leader_epoch == tail.leader_epoch) {
       // A lower epoch proves nothing. A log omits an epoch without records, but so does one that
       // has an older leader's unreplicated records in its place.
       continue;

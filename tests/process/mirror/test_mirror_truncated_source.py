@@ -155,3 +155,19 @@ def test_killed_mirror_has_stored_the_epoch_of_its_last_append(cluster, target):
     wait_until(lambda: len(read_records(cluster)) == 2, "compaction")
     run_mirror(cluster, target)
     assert read_table(target) == {"static": "1", "position": "2"}
+
+
+@pytest.mark.bug(2213)
+def test_undeleted_source_with_new_epochs_is_no_divergence(source, target):
+    source.create_topic(TOPIC, 1, 1, COMPACTED)
+    write_keys(source, "static:1", "position:1")
+    run_mirror(source, target)
+    write_keys(source, "position:2")
+    wait_until(lambda: len(read_records(source)) == 2, "compaction")
+    topic_id = source.query_admin("topic", "describe", TOPIC)["topic_id"]
+    source.run_admin("topic", "delete", TOPIC)
+    source.create_topic(TOPIC, 1, 1)
+    source.run_admin("topic", "delete", TOPIC)
+    source.run_admin("topic", "undelete", f"@deleted:{TOPIC}:{topic_id}")
+    run_mirror(source, target)
+    assert read_table(target) == {"static": "1", "position": "2"}
