@@ -4,6 +4,22 @@
 #include "replica/history/replica_archive.h"
 
 namespace vrlog::replica {
+namespace {
+
+// Whether an uncommitted kReconfigure entry can still promote a learner. It is the last entry of
+// its log. A member that is absent can hold one until a majority has the log of the present view.
+bool may_commit_reconfiguration(const vsr::Replica& protocol) {
+  const vsr::ReplicaStatus status = protocol.get_status();
+  if (protocol.get_durable_state().log_view != status.view) return true;
+  // The cache drops only applied entries.
+  const format::Entry* committed = protocol.find_entry(status.commit);
+  if (committed != nullptr && committed->prepared_in != status.view) return true;
+  if (status.role == vsr::Role::kPrimary && !protocol.get_leading_view()) return true;
+  return status.head > status.commit &&
+         protocol.find_entry(status.head)->kind == format::EntryKind::kReconfigure;
+}
+
+}  // namespace
 
 void StandbyReplicas::add_standby(ReplicaSet& set, storage::RecoveredReplica learner) {
   const GroupId group = learner.group;
@@ -25,7 +41,8 @@ void StandbyReplicas::reconcile_standby(GroupId group, ReplicaSet& active_set) {
       ContestedCopy{.membership = &protocol.get_membership(),
                     .standby = standby.learner.state->identity,
                     .is_forked = protocol.get_fork().has_value(),
-                    .is_fresh_voter = active->is_voting() && protocol.is_fresh()},
+                    .is_fresh_voter = active->is_voting() && protocol.is_fresh() &&
+                                      !may_commit_reconfiguration(protocol)},
       active_set.get_assignment_facts(group));
   if (const auto* deletion = std::get_if<step::Delete>(&step)) {
     remove_active_replica(group, active_set, deletion->proof);
