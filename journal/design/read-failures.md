@@ -7,7 +7,7 @@
 
 | Observation | Action |
 |---|---|
-| An I/O error, or a read older than 250 ms | A write of the shard's record, at most one a second. A dead or hung disk then fails as usual. |
+| An I/O error, a read older than 250 ms, or a running state transfer or repair ([4240](../bugs/bug-4240-disk-hangs-during-transfers.md)) | A write of the shard's record, at most one a second. A dead or hung disk then fails as usual. |
 | A write older than 500 ms, or a read that is stalled for 5 s | Each replica with a read older than 500 ms is unwilling to lead. |
 | I/O errors of one replica that span 1 s | It is unwilling to lead until 30 s after the last one. |
 

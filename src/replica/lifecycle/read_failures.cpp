@@ -1,7 +1,7 @@
 #include "base/log.h"
 #include "replica/lifecycle/replica_set.h"
 
-// The part of ReplicaSet that acts on reads that fail or do not complete.
+// The part of ReplicaSet that detects a failed disk while no WAL write is pending on it.
 namespace vrlog::replica {
 namespace {
 
@@ -10,11 +10,13 @@ constexpr Duration kTestWriteInterval = 1s;
 }  // namespace
 
 // If the whole disk is dead or hung, the test write fails or stalls too, with the consequences of
-// any other write.
-void ReplicaSet::test_disk_after_read_failure(MonotonicTime now) {
+// any other write. A replica that copies records from a peer writes nothing else that has a
+// timeout.
+void ReplicaSet::start_test_write_if_needed(MonotonicTime now) {
   if (now < next_test_write_time_ || store_.has_write_older_than(now)) return;
   storage::ReadMonitor& reads = segment_cache_.get_read_monitor();
-  if (!reads.take_error() &&
+  const bool has_transfer = std::exchange(has_running_transfer_, false);
+  if (!reads.take_error() && !has_transfer &&
       !reads.has_read_older_than(context_.options.replica.failure_timeout / 2))
     return;
   next_test_write_time_ = now + kTestWriteInterval;
@@ -42,7 +44,7 @@ void ReplicaSet::update_unreadable_groups(MonotonicTime now) {
 
 void ReplicaSet::detect_read_failures(MonotonicTime now) {
   segment_cache_.get_read_monitor().advance_time(context_.options.tick_interval);
-  test_disk_after_read_failure(now);
+  start_test_write_if_needed(now);
   update_unreadable_groups(now);
 }
 

@@ -228,7 +228,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
 
   // read_failures.cpp
   void detect_read_failures(MonotonicTime now);
-  void test_disk_after_read_failure(MonotonicTime now);
+  void start_test_write_if_needed(MonotonicTime now);
   void update_unreadable_groups(MonotonicTime now);
 
   // replica_messages.cpp
@@ -355,6 +355,8 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   // The groups whose reads keep failing, or wait for a stalled disk.
   std::set<GroupId> unreadable_groups_;
   MonotonicTime next_test_write_time_ = MonotonicTime::min();
+  // A tick has found a state transfer or a repair since the last test write.
+  bool has_running_transfer_ = false;
   bool is_started_ = false;
   bool is_draining_ = false;
   bool is_willing_to_lead_ = true;

@@ -94,6 +94,7 @@ void ReplicaSet::reconcile_slot(GroupId group, ReplicaSlot& slot, MonotonicTime 
   replica.run_periodic_tasks(now);
   // The budget and the ranking must hold only running groups.
   if (slot.state != SlotState::kRunning) return;
+  has_running_transfer_ |= replica.is_transferring();
   const vsr::Replica& protocol = replica.get_protocol();
   cache_budget_.record_size(group, protocol.get_cache_size());
   activity_.record_position(group, protocol.get_commit_id().op, protocol.get_commit_end_offset(),
