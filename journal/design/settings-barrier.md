@@ -17,7 +17,7 @@ The lease stays as a further condition. It keeps a node without a session from a
 
 - **Polling, not callbacks.** `start_settings_barrier` returns a number, and `poll_settings_barrier` compares it. A waiting replica has no state in the shard, a cancelled one needs
   no cleanup, and a replica without a due removal does nothing.
-- **One call for a node,** at most every `node_count` ms, so the control primary gets at most 1,000 a second. It answers them with a shared round of heartbeats, without a write.
+- **One call for a node,** at most every `node_count` ms, so the control primary gets at most 1,000 a second. Concurrent calls share one barrier entry of the control group.
 - **One barrier for a pass, not for each of its commands.** All records of the pass precede the barrier, and so does the time by which it judges tombstones and lag.
 - **The barrier precedes the compaction permit.** Otherwise 10,000 partitions would wait for their round trips one after the other. The cost: a pass that waits long for its permit omits the records of that wait.
 - **The call waits only for the topics of the confirmed version.** A full disk can block the write of another change, and only a removal frees space. The first plan, `Agent::call_admin`, waits for the whole version.

@@ -196,6 +196,10 @@ class Agent {
   // or with nullopt if the control primary does not confirm that. checked_nodes are known to have
   // no change that the control group has lost in a restore. The call starts that check for peers.
   virtual void confirm_topic_settings(const std::set<NodeId>& peers, SettingsCallback on_done) = 0;
+  // Asks the control primary why no member of this node's groups may stop now. The result is empty
+  // if any one may, and kNotFound if the release of the control primary lacks the operation.
+  // on_done may run inside the call.
+  virtual void request_readiness_blocker(Function<void(Result<std::string>)> on_done) = 0;
   // Calls AgentHost::attest_disk on node, which may be this one. It needs no control quorum.
   virtual void request_attestation(NodeId node, Function<void(Result<>)> on_done) = 0;
   // Calls AgentHost::report_peer_generations on node. It needs no control quorum.

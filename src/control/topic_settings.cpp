@@ -35,7 +35,7 @@ constexpr auto kRules = std::to_array<SettingRule>({
     {.name = "min.cleanable.dirty.ratio", .default_value = "0.4", .is_ratio = true},
     {"min.compaction.lag.ms", "0", kTimeUnits},
     // Accepted because many tools set it. Every append waits for a majority whatever its value.
-    {"min.insync.replicas", "1", kPlainUnits, 1, 3},
+    {kMinInSyncKey, "1", kPlainUnits, 1, 3},
     {"retention.bytes", "-1", kSizeUnits, -1},
     {"retention.ms", "2592000000", kTimeUnits, -1},
     {"segment.bytes", "268435456", kSizeUnits, 1024, 1 << 30},
@@ -103,11 +103,15 @@ Result<std::string> normalize_setting(const std::string& name, const std::string
   return TRY(get_topic_rule(name))->normalize_value(sort_list(name, value));
 }
 
-std::vector<EffectiveSetting> list_effective_settings(const TopicSettings& settings) {
+std::vector<EffectiveSetting> list_effective_settings(const TopicSettings& settings,
+                                                      std::uint32_t replica_count) {
   std::vector<EffectiveSetting> effective;
   for (const SettingRule& rule : kRules) {
     const std::string name(rule.name);
     effective.push_back({name, std::string(get_value(settings, rule)), !settings.contains(name)});
+    // Kafka's tools allow a restart that leaves this many replicas in sync.
+    if (name == kMinInSyncKey && effective.back().is_default)
+      effective.back().value = std::to_string((replica_count / 2) + 1);
   }
   for (const auto& [name, value] : settings) {
     if (is_inert_setting(name)) effective.push_back({name, value, false});

@@ -24,6 +24,7 @@ struct EffectiveSetting {
 };
 
 inline constexpr const char* kCleanupPolicyKey = "cleanup.policy";
+inline constexpr const char* kMinInSyncKey = "min.insync.replicas";
 
 // A higher max.message.bytes needs Feature::kLargeEntries.
 inline constexpr std::int64_t kLargeBatchThreshold = 8 << 20;
@@ -38,8 +39,10 @@ Result<std::string> normalize_setting(const std::string& name, const std::string
 // Returns whether vrlog satisfies every accepted value of the key without reading it.
 bool is_inert_setting(std::string_view name);
 
-// Returns every key that is not inert, and then the inert ones that settings has.
-std::vector<EffectiveSetting> list_effective_settings(const TopicSettings& settings);
+// Returns every key that is not inert, and then the inert ones that settings has. The default of
+// kMinInSyncKey is the majority of replica_count.
+std::vector<EffectiveSetting> list_effective_settings(const TopicSettings& settings,
+                                                      std::uint32_t replica_count = 1);
 
 // Each returns the value of a supported key, or its default.
 std::string_view get_setting(const TopicSettings& settings, std::string_view name);

@@ -252,7 +252,7 @@ std::vector<kafka::TopicSetting> KafkaBackend::list_topic_settings(TopicId id) c
   const control::Topic* topic = view_.metadata->find_topic(id);
   if (topic == nullptr) return {};
   std::vector<kafka::TopicSetting> settings =
-      to_kafka_settings(control::list_effective_settings(topic->settings));
+      to_kafka_settings(control::list_effective_settings(topic->settings, topic->replica_count));
   for (kafka::TopicSetting& setting : settings) {
     if (setting.name == control::kCleanupPolicyKey && topic->state.is_compaction_delayed)
       setting.enforced_value = "delete";
@@ -265,7 +265,7 @@ std::vector<kafka::TopicSetting> KafkaBackend::list_topic_settings(TopicId id) c
 }
 
 std::vector<kafka::TopicSetting> KafkaBackend::list_default_topic_settings() const {
-  return to_kafka_settings(control::list_effective_settings({}));
+  return to_kafka_settings(control::list_effective_settings({}, get_default_replica_count()));
 }
 
 std::vector<kafka::TopicSetting> KafkaBackend::list_cluster_settings() const {

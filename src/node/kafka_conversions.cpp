@@ -84,8 +84,8 @@ kafka::ChangedTopic parse_changed_topic(const nlohmann::json& topic) {
   return {.id = TopicId(topic.at("topic_id").get<std::uint32_t>()),
           .partition_count = topic.at("partition_count"),
           .replica_count = topic.at("replica_count"),
-          .settings = to_kafka_settings(
-              control::list_effective_settings(topic.at("config").get<control::TopicSettings>()))};
+          .settings = to_kafka_settings(control::list_effective_settings(
+              topic.at("config").get<control::TopicSettings>(), topic.at("replica_count")))};
 }
 
 std::vector<kafka::TopicSetting> to_kafka_settings(

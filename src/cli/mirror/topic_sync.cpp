@@ -10,7 +10,7 @@
 namespace vrlog::cli {
 namespace {
 
-constexpr const char* kMinInSyncKey = "min.insync.replicas";
+using control::kMinInSyncKey;
 constexpr const char* kMaxBatchSizeKey = "max.message.bytes";
 
 bool is_enforced_setting(const std::string& key) {
@@ -334,8 +334,11 @@ Result<> TopicSynchronizer::alter_target(const Json& topic, std::int32_t partiti
   if (settings.contains(kMinInSyncKey) &&
       !context_.options.setting_overrides.contains(kMinInSyncKey)) {
     const int majority_size = (topic.at("replica_count").get<int>() / 2) + 1;
-    settings[kMinInSyncKey] =
-        std::to_string(std::min(std::stoi(settings[kMinInSyncKey]), majority_size));
+    const int source_count = std::stoi(settings[kMinInSyncKey]);
+    settings[kMinInSyncKey] = std::to_string(std::min(source_count, majority_size));
+    // That is the target's default.
+    if (source_count == majority_size && !topic.at("config").contains(kMinInSyncKey))
+      settings.erase(kMinInSyncKey);
   }
   const control::TopicSettings current = topic.at("config");
   std::erase_if(settings, [&](const auto& setting) {

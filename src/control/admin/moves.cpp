@@ -55,6 +55,8 @@ Result<> check_targets(const ClusterView& view, GroupId group, const std::vector
       return make_error(ErrorCode::kFailedPrecondition, "node {} is down or decommissioned",
                         target);
     }
+    if (!assignment.has_target(target) && !view.is_up(target))
+      return make_error(ErrorCode::kUnavailable, "node {} has not reported", target);
   }
   if (!is_forced) TRY(check_redundancy(view, group, targets));
   TRY(check_move_space(view, group, targets));

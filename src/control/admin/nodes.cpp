@@ -87,6 +87,7 @@ Result<> start_decommission(ClusterView& view, std::vector<NodeId> nodes, bool i
     return view.get_metadata().find_node(node)->state != NodeState::kActive;
   });
   if (nodes.empty()) return {};
+  TRY(check_nodes_reported(view));
   TRY(check_decommission(view, nodes, is_forced));
   if (!is_forced) {
     TRY(get_deferred_plan(
@@ -162,9 +163,12 @@ Result<Json> decommission_nodes(ClusterView& view, const std::vector<NodeId>& no
 
 // Returns what node waits for, or an empty string.
 std::string advance_drain(ClusterView& view, NodeId node) {
-  if (!view.get_metadata().find_node(node)->is_draining) {
+  const auto info = view.get_metadata().nodes.at(node);
+  // It has no replica and gets no permit, so a drain would outlive its recommission.
+  if (info->state == NodeState::kDecommissioned) return {};
+  if (!info->is_draining || !info->permit) {
     if (std::string blocker = acquire_permit(view, node, ""); !blocker.empty()) return blocker;
-    view.change_node(node, [](NodeInfo& info) { info.is_draining = true; });
+    view.change_node(node, [](NodeInfo& changed) { changed.is_draining = true; });
   } else if (std::string blocker = find_restart_blocker(view, node); !blocker.empty()) {
     return blocker;
   }
@@ -270,7 +274,7 @@ Result<Json> recommission_node(ClusterView& view, const Arguments& arguments) {
   }
   if (node->state == NodeState::kDecommissioned) {
     log_info("event=node_recommissioned node={}", node->id);
-    view.change_node(node->id, [](NodeInfo& info) { info.state = NodeState::kActive; });
+    activate_nodes(view, {node->id});
   }
   return Json{{"node_id", node->id}};
 }
@@ -302,6 +306,7 @@ Result<Json> decommission_rack(ClusterView& view, const Arguments& arguments) {
 
 Result<Json> confirm_rack_loss(ClusterView& view, const Arguments& arguments) {
   const std::vector<NodeId> nodes = TRY(select_rack_nodes(view, arguments));
+  TRY(check_nodes_reported(view));
   for (const NodeId node : nodes) {
     if (view.is_down(node)) continue;
     return make_error(ErrorCode::kFailedPrecondition, "node {} of rack {:?} is not down", node,

@@ -2,6 +2,7 @@
 #include "control/admin/balance_status.h"
 #include "control/admin/handlers.h"
 #include "control/cluster_settings.h"
+#include "control/policy/repair.h"
 #include "control/policy/transfer_progress.h"
 
 namespace vrlog::control {
@@ -44,6 +45,7 @@ Result<Json> get_rebalance_plan(ClusterView& view, const Arguments& /*arguments*
 
 Result<Json> start_rebalance(ClusterView& view, const Arguments& arguments) {
   const std::uint64_t rate = TRY(arguments.get_value("bytes_per_second", kDefaultRebalanceRate));
+  TRY(check_nodes_reported(view));
   view.change_metadata({.rebalance = RebalanceState{.is_running = true, .bytes_per_second = rate}});
   ++view.rebalance_command_count;
   view.balance = {};

@@ -85,7 +85,7 @@ Result<> apply_arguments(const ClusterView& view, const Arguments& arguments,
   if (config != nullptr && config->contains("max.message.bytes"))
     TRY(check_max_batch_size(view, topic));
   if (config != nullptr) TRY(check_compaction_settings(view, topic));
-  const auto min_in_sync = topic.settings.find("min.insync.replicas");
+  const auto min_in_sync = topic.settings.find(kMinInSyncKey);
   const std::uint32_t majority_size = (replica_count / 2) + 1;
   if (min_in_sync != topic.settings.end() && std::stoul(min_in_sync->second) > majority_size) {
     return make_error(
@@ -155,11 +155,7 @@ Result<Json> store_topic(ClusterView& view, const TopicDefinition& topic,
   MetadataDelta delta{.next_topic_id = std::max(metadata.next_topic_id, topic.id + 1),
                       .topics = {topic}};
   if (partition_count > old_count || node_lists != nullptr) {
-    for (const auto& node : view.list_nodes()) {
-      // A new control primary learns within session_timeout which nodes are down.
-      if (node_lists == nullptr && view.get_observation(node->id).liveness == Liveness::kUnknown)
-        return make_error(ErrorCode::kUnavailable, "node {} has not reported", node->id);
-    }
+    if (node_lists == nullptr) TRY(check_nodes_reported(view));
     const auto make_plan = [topic, partition_count](const ClusterView& copy) {
       return place_partitions(copy, topic, partition_count);
     };
@@ -312,7 +308,8 @@ Result<Json> describe_topic(ClusterView& view, const Arguments& arguments) {
   const auto topic = TRY(get_topic(view, TRY(arguments.get_value<std::string>("name"))));
   Json json = make_topic_json(view, *topic, topic->partitions.size());
   json["has_control_quorum"] = view.has_control_quorum();
-  for (const EffectiveSetting& setting : list_effective_settings(topic->settings)) {
+  for (const EffectiveSetting& setting :
+       list_effective_settings(topic->settings, topic->replica_count)) {
     json["effective_config"][setting.name] = setting.value;
   }
   for (std::uint32_t index = 0; index < topic->partitions.size(); ++index) {

@@ -27,6 +27,11 @@ Result<std::vector<NodeId>> parse_node_ids(const std::string& arguments_json) {
   return TRY(Arguments::parse_object(json, "node_ids")).get_value<std::vector<NodeId>>("node_ids");
 }
 
+Result<std::string> parse_readiness_blocker(const std::string& result_json) {
+  const Json json = TRY(parse_json(result_json));
+  return TRY(Arguments::parse_object(json, "blocker")).get_value<std::string>("blocker");
+}
+
 // Connects the parts of an Agent, and passes each message to the part that handles it.
 class NodeAgent final : public Agent, private ControlStateMachine::Listener {
  public:
@@ -145,6 +150,17 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
 
   void confirm_topic_settings(const std::set<NodeId>& peers, SettingsCallback on_done) override {
     settings_confirmer_.confirm_settings(peers, std::move(on_done));
+  }
+
+  void request_readiness_blocker(Function<void(Result<std::string>)> on_done) override {
+    const NodeId primary = session_.get_primary();
+    if (primary == NodeId{} || context_.is_stopped)
+      return on_done(make_error(ErrorCode::kUnavailable, "the node has no control session"));
+    request_json(primary, {std::string(Primary::kReadinessOperation), "{}"},
+                 context_.options.control.session_timeout / 2,
+                 [on_done = std::move(on_done)](const Result<std::string>& result_json) mutable {
+                   on_done(result_json.and_then(parse_readiness_blocker));
+                 });
   }
 
   void request_attestation(NodeId node, Function<void(Result<>)> on_done) override {
@@ -360,6 +376,8 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
           });
     } else if (is_primary() && request.operation == MetadataFollower::kSubscribeOperation) {
       on_reply(primary_->add_subscriber(caller, request.base_version));
+    } else if (is_primary() && request.operation == Primary::kReadinessOperation) {
+      on_reply(primary_->check_readiness(caller.node));
     } else if (is_primary()) {
       primary_->handle_admin(caller.node, request, std::move(on_reply));
     } else {

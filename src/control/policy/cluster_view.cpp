@@ -96,6 +96,7 @@ void ClusterView::change_targets(const std::vector<Move>& moves) {
              std::ranges::count(move.new_targets, node) == 0;
     };
     assignment.has_abandoned_move |=
+        move.needs_new_epoch ||
         (assignment.membership.members.size() == 1 && assignment.is_moving()) ||
         std::ranges::any_of(assignment.target_nodes, is_dropped_learner);
     assignment.target_nodes = move.new_targets;

@@ -78,6 +78,8 @@ struct Move {
   std::vector<NodeId> new_targets;
   // The next value of Assignment::is_pinned. Absent keeps the present one.
   std::optional<bool> is_pinned;
+  // Sets Assignment::has_abandoned_move even if no learner is dropped.
+  bool needs_new_epoch = false;
 };
 
 // Everything that control decisions depend on: the metadata, with the changes that are not
@@ -186,6 +188,8 @@ class ClusterView {
   // The refusal that has cancelled the latest revert, until the next revert or finalize starts.
   std::optional<Error> revert_cancellation;
   TopicTimers topic_timers;
+  // When all nodes of each rack were last seen to be down.
+  std::map<std::string, MonotonicTime> rack_outage_times;
   // Also has the leaders that this node knew before it became the primary. May be null.
   const LeaderTable* leaders = nullptr;
   // The moves of the running rebalance that have not started. A new primary plans them again.

@@ -1,5 +1,7 @@
 #include "control/policy/layout.h"
 
+#include <absl/functional/function_ref.h>
+
 #include "control/policy/redundancy.h"
 
 namespace vrlog::control {
@@ -10,13 +12,19 @@ std::vector<NodeId> subtract_nodes(std::vector<NodeId> nodes, const std::vector<
   return nodes;
 }
 
-// Several drained nodes could become the majority of a new group. Keeps those that the replica
-// count or the rack diversity needs.
-std::vector<NodeId> remove_drained_nodes(const ClusterMetadata& metadata, std::vector<NodeId> nodes,
+// Several drained or down nodes could become the majority of a new group. Keeps the drained ones
+// that the replica count or the rack diversity needs.
+std::vector<NodeId> remove_drained_nodes(const ClusterView& view, std::vector<NodeId> nodes,
                                          std::size_t replica_count) {
+  const ClusterMetadata& metadata = view.get_metadata();
   std::vector<NodeId> drained_nodes = nodes;
   std::erase_if(drained_nodes, [&](NodeId node) { return !metadata.find_node(node)->is_draining; });
-  if (drained_nodes.size() <= 1) return nodes;
+  const auto may_be_absent = [&](NodeId node) {
+    return view.is_down(node) || metadata.find_node(node)->is_draining;
+  };
+  if (std::ranges::count_if(nodes, may_be_absent) <= 1) return nodes;
+  // A node that is down is only here because it is needed, and shares its rack's replicas.
+  std::erase_if(drained_nodes, [&](NodeId node) { return view.is_down(node); });
   const auto get_diversity = [&](const std::vector<NodeId>& candidates) {
     return std::tuple(std::min(replica_count, candidates.size()),
                       std::min(replica_count, count_racks(metadata, candidates)),
@@ -31,29 +39,47 @@ std::vector<NodeId> remove_drained_nodes(const ClusterMetadata& metadata, std::v
   return nodes;
 }
 
-std::vector<NodeId> list_eligible_nodes(const ClusterView& view, std::size_t replica_count) {
-  const ClusterMetadata& metadata = view.get_metadata();
-  std::vector<NodeId> data_nodes = list_data_nodes(metadata);
-  const std::size_t rack_count = std::min(replica_count, count_racks(metadata, data_nodes));
-  const auto remove_nodes = [&](std::vector<NodeId>& nodes, auto is_removed) {
-    std::vector<NodeId> remaining_nodes = nodes;
-    std::erase_if(remaining_nodes, is_removed);
+// Removes the nodes for which is_unsuitable is true, except those that replica_count needs to reach
+// rack_count racks. The nodes of a needed rack share its replicas, unless they could be a majority.
+void remove_unsuitable_nodes(const ClusterMetadata& metadata, std::vector<NodeId>& nodes,
+                             std::size_t replica_count, std::size_t rack_count,
+                             absl::FunctionRef<bool(NodeId)> is_unsuitable) {
+  const auto try_remove = [&](const std::vector<NodeId>& removed_nodes) {
+    std::vector<NodeId> remaining_nodes = subtract_nodes(nodes, removed_nodes);
     if (remaining_nodes.size() < replica_count ||
         count_racks(metadata, remaining_nodes) < rack_count)
       return false;
     nodes = std::move(remaining_nodes);
     return true;
   };
-  const bool is_for_new_groups = replica_count > 0;
-  if (!remove_nodes(data_nodes, [&](NodeId node) {
-        return view.is_down(node) ||
-               (is_for_new_groups && view.get_observation(node).report.is_disk_full);
-      }))
-    return data_nodes;
-  if (!is_for_new_groups) return data_nodes;
-  remove_nodes(data_nodes,
-               [&](NodeId node) { return !measure_capacity(view, node).can_store({}); });
-  return remove_drained_nodes(metadata, std::move(data_nodes), replica_count);
+  std::vector<NodeId> unsuitable_nodes;
+  std::ranges::copy_if(nodes, std::back_inserter(unsuitable_nodes), is_unsuitable);
+  if (try_remove(unsuitable_nodes)) return;
+  std::map<std::string_view, std::vector<NodeId>> racks;
+  for (const NodeId node : unsuitable_nodes) racks[metadata.find_node(node)->rack].push_back(node);
+  std::erase_if(racks, [&](const auto& rack) { return try_remove(rack.second); });
+  for (const auto& [rack, rack_nodes] : racks) {
+    const Racks all_racks = list_racks(metadata, nodes);
+    if (std::ranges::count(all_racks, rack) == std::ssize(rack_nodes) &&
+        (racks.size() == 1 || rack_count == replica_count) &&
+        can_survive_rack_loss(all_racks, replica_count))
+      continue;
+    for (const NodeId node : rack_nodes) try_remove({node});
+  }
+}
+
+std::vector<NodeId> list_eligible_nodes(const ClusterView& view, std::size_t replica_count) {
+  const ClusterMetadata& metadata = view.get_metadata();
+  std::vector<NodeId> nodes = list_data_nodes(metadata);
+  const std::size_t rack_count = std::min(replica_count, count_racks(metadata, nodes));
+  const auto remove_nodes = [&](absl::FunctionRef<bool(NodeId)> is_unsuitable) {
+    remove_unsuitable_nodes(metadata, nodes, replica_count, rack_count, is_unsuitable);
+  };
+  remove_nodes([&](NodeId node) { return view.is_down(node); });
+  if (replica_count == 0) return nodes;
+  remove_nodes([&](NodeId node) { return view.get_observation(node).report.is_disk_full; });
+  remove_nodes([&](NodeId node) { return !measure_capacity(view, node).can_store({}); });
+  return remove_drained_nodes(view, std::move(nodes), replica_count);
 }
 
 }  // namespace

@@ -49,8 +49,8 @@ class Layout {
   };
 
   // The ring holds the data nodes that are not down. A layout for new groups, which has a
-  // required_replica_count, also omits those without space, as far as the others are enough nodes
-  // in enough racks. If even the nodes that are up are not, it holds all data nodes.
+  // required_replica_count, also omits those without space, and then has as many of the omitted
+  // ones as it needs for enough nodes in enough racks.
   // User topics are balanced together and each internal topic by itself; the layout holds the
   // groups that are balanced with topic.
   Layout(const ClusterView& view, TopicId topic, std::size_t required_replica_count = 0);

@@ -14,50 +14,6 @@ constexpr Duration kRequestLifetime = 5s;
 // While the metadata is unchanged. Reports can end a wait too.
 constexpr Duration kReservationInterval = 50ms;
 
-// Returns true only if every group of node is known to work without it.
-bool is_voting_nowhere(const ClusterView& view, NodeId node) {
-  if (view.is_down(node)) return true;
-  const std::vector<GroupId> groups = view.list_distinct_groups(node);
-  return !groups.empty() && std::ranges::all_of(groups, [&](GroupId group) {
-    const GroupObservation* report = view.find_serving_report(group);
-    return report != nullptr && std::ranges::count(report->in_sync_nodes, node) == 0;
-  });
-}
-
-std::string find_group_blocker(const ClusterView& view, GroupId group, NodeId node) {
-  const ClusterMetadata& metadata = view.get_metadata();
-  const Assignment& assignment = *metadata.find_assignment(group);
-  if (!is_in_service(view, group) || assignment.membership.members.size() == 1) return {};
-  const GroupObservation* report = view.find_serving_report(group);
-  // A diverged group gets its majority back only through the rollback that needs this permit.
-  const bool is_diverged = view.get_mismatched_groups().contains(group);
-  std::size_t remaining_count = 0;
-  NodeId other_holder;
-  for (const format::Member& member : assignment.membership.members) {
-    if (member.node == node) continue;
-    if (has_permit(metadata, member.node)) {
-      other_holder = member.node;
-    } else if ((is_diverged && !view.is_down(member.node)) ||
-               (report != nullptr && is_in_sync(view, *report, member.node))) {
-      ++remaining_count;
-    }
-  }
-  // The targets can become the members at any time.
-  std::size_t absent_target_count = 0;
-  for (const NodeId target : assignment.target_nodes) {
-    if (target != node && has_permit(metadata, target)) other_holder = target;
-    if (target == node || has_permit(metadata, target)) ++absent_target_count;
-  }
-  if (remaining_count >= assignment.membership.get_majority_size() &&
-      absent_target_count <= std::max<std::size_t>(1, assignment.target_nodes.size() / 2)) {
-    return {};
-  }
-  return fmt::format("{} would have no caught-up majority: {}", view.format_group(group),
-                     other_holder != NodeId{}
-                         ? fmt::format("node {} holds a restart permit", other_holder)
-                         : get_group_health(view, group).reason);
-}
-
 // Until one node runs a build, one node at a time tries it.
 std::string find_canary_blocker(const ClusterMetadata& metadata, NodeId node,
                                 const std::string& build_id) {
@@ -143,7 +99,7 @@ std::string find_permit_blocker(const ClusterView& view, const NodeInfo& node,
                        blocked->second);
   }
   if (metadata.formats.pending_finalize) return "`vrlog upgrade finalize` is in progress";
-  if (is_voting_nowhere(view, node.id)) return {};
+  if (is_voting_nowhere(view, node.id)) return find_restart_blocker(view, node.id);
   if (!is_exempt_from_pause && !metadata.roll.pause_reason.empty()) {
     return fmt::format("the roll is paused: {}", metadata.roll.pause_reason);
   }
@@ -170,7 +126,9 @@ void store_permit(ClusterView& view, NodeId node, const std::string& build_id) {
 }
 
 void end_permit(ClusterView& view, NodeId node) {
-  if (!has_permit(view.get_metadata(), node)) return;
+  // Release 1.6.0 can leave a drain without a permit.
+  const NodeInfo& holder = *view.get_metadata().find_node(node);
+  if (!holder.permit && !holder.is_draining) return;
   log_info("event=permit_released node={}", node);
   view.permit_window.record_release(node);
   view.change_node(node, [](NodeInfo& info) {
@@ -281,36 +239,6 @@ void record_process_activity(ClusterView& view, NodeId node) {
   } else {
     view.nodes_heard_during_mismatch.insert(node);
   }
-}
-
-bool has_permit(const ClusterMetadata& metadata, NodeId node) {
-  return metadata.find_node(node)->permit.has_value();
-}
-
-std::string find_restart_blocker(const ClusterView& view, NodeId node) {
-  if (is_voting_nowhere(view, node)) return {};
-  for (const GroupId group : view.list_distinct_groups(node)) {
-    std::string blocker = find_group_blocker(view, group, node);
-    if (!blocker.empty()) return blocker;
-  }
-  return {};
-}
-
-std::string find_move_blocker(const ClusterView& view, const Move& move) {
-  // Permits do not protect a group of one.
-  if (move.old_targets.size() == 1 && move.new_targets.size() == 1) return {};
-  std::vector<NodeId> holders;
-  std::size_t absent_count = 0;
-  bool is_less_safe = move.new_targets.size() < move.old_targets.size();
-  for (const NodeId node : move.new_targets) {
-    const bool is_holder = has_permit(view.get_metadata(), node);
-    if (is_holder || view.is_down(node)) ++absent_count;
-    if (is_holder) holders.push_back(node);
-    is_less_safe |= is_holder && std::ranges::count(move.old_targets, node) == 0;
-  }
-  if (holders.empty() || !is_less_safe || absent_count <= move.new_targets.size() / 2) return {};
-  return fmt::format("{} would have no majority without nodes [{}], which hold restart permits",
-                     view.format_group(move.group), join_values(holders, ", "));
 }
 
 // This skips the nodes that are unlikely to get a permit. Their polls examine every rule.

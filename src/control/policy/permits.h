@@ -1,12 +1,11 @@
 #pragma once
 
-#include "control/policy/cluster_view.h"
+#include "control/policy/restart_safety.h"
 
 namespace vrlog::control {
 
-// Grants node a restart permit and returns an empty string, or returns why it must wait. Every
-// group of node keeps an in-sync majority without it and the other permit holders; a group with one
-// member is exempt. target_build_id is empty for a drain, which a paused roll does not delay.
+// Grants node a restart permit and returns an empty string, or returns why it must wait. See
+// find_restart_blocker. target_build_id is empty for a drain, which a paused roll does not delay.
 // Nor does it delay a rollback that starts during the pause.
 std::string acquire_permit(ClusterView& view, NodeId node, const std::string& target_build_id,
                            const std::string& target_build_version = {});
@@ -23,12 +22,6 @@ std::size_t get_restart_wave(const ClusterView& view, NodeId node);
 // For each heartbeat and permit request of the registered process of node. A successor can cause a
 // mismatch before it registers, so only these show that the registered build has run during one.
 void record_process_activity(ClusterView& view, NodeId node);
-
-bool has_permit(const ClusterMetadata& metadata, NodeId node);
-// Returns why a restart of node would now leave a group without a majority, or an empty string.
-std::string find_restart_blocker(const ClusterView& view, NodeId node);
-// Returns the same for the restart of the permit holders after a change of a group's targets.
-std::string find_move_blocker(const ClusterView& view, const Move& move);
 
 // Whether node has restarted onto build_id, and its groups have yet to compare state digests.
 bool awaits_digests(const ClusterView& view, const NodeInfo& node, const std::string& build_id);

@@ -23,6 +23,37 @@ void forget_returned_nodes(ClusterView& view) {
   if (erased_count > 0) view.change_metadata({.topics = {std::move(topic)}});
 }
 
+// Returns the active nodes whose rereplication_delay has expired. It does not run while a node's
+// whole rack is down, and starts again afterwards, because the nodes of a rack boot one by one.
+std::vector<NodeId> list_overdue_nodes(const ClusterView& view) {
+  std::vector<NodeId> nodes;
+  std::optional<std::set<std::string>> down_racks;
+  for (const NodeId node : view.get_down_nodes()) {
+    const NodeInfo& info = *view.get_metadata().find_node(node);
+    MonotonicTime start_time = view.get_observation(node).liveness_change_time;
+    if (const auto rack = view.rack_outage_times.find(info.rack);
+        rack != view.rack_outage_times.end())
+      start_time = std::max(start_time, rack->second);
+    if (info.state != NodeState::kActive ||
+        view.now - start_time < view.options.rereplication_delay)
+      continue;
+    if (!down_racks) down_racks = list_down_racks(view);
+    if (!down_racks->contains(info.rack)) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+// The delay of the next control primary would start again, and the rebuild of a control node itself
+// starts one.
+void record_overdue_nodes(ClusterView& view) {
+  if (view.get_down_nodes().empty()) return;
+  for (const std::string& rack : list_down_racks(view)) view.rack_outage_times[rack] = view.now;
+  std::vector<NodeId> nodes = list_overdue_nodes(view);
+  std::erase_if(nodes,
+                [&](NodeId node) { return is_lost(view, *view.get_metadata().find_node(node)); });
+  if (!nodes.empty()) record_lost_nodes(view, nodes);
+}
+
 bool is_decommissioned(const ClusterView& view, NodeId node) {
   return view.get_metadata().find_node(node)->state == NodeState::kDecommissioned;
 }
@@ -104,23 +135,26 @@ std::set<NodeId> list_evicted_nodes(const ClusterView& view) {
   for (const auto& [id, node] : view.get_metadata().nodes) {
     if (node->state != NodeState::kActive || is_lost(view, *node)) nodes.insert(id);
   }
-  std::optional<std::set<std::string>> down_racks;
-  for (const NodeId node : view.get_down_nodes()) {
-    if (view.now - view.get_observation(node).liveness_change_time <
-        view.options.rereplication_delay)
-      continue;
-    if (!down_racks) down_racks = list_down_racks(view);
-    if (!down_racks->contains(view.get_metadata().find_node(node)->rack)) nodes.insert(node);
-  }
+  for (const NodeId node : list_overdue_nodes(view)) nodes.insert(node);
   return nodes;
 }
 
 void prepare_repairs(ClusterView& view) {
   forget_returned_nodes(view);
+  record_overdue_nodes(view);
   replace_lost_coordinators(view, list_evicted_nodes(view));
 }
 
+Result<> check_nodes_reported(const ClusterView& view) {
+  for (const auto& node : view.list_nodes()) {
+    if (view.get_observation(node->id).liveness == Liveness::kUnknown)
+      return make_error(ErrorCode::kUnavailable, "node {} has not reported", node->id);
+  }
+  return {};
+}
+
 std::size_t repair_assignments(ClusterView& view, const std::vector<NodeId>& forced_nodes) {
+  if (!check_nodes_reported(view)) return 0;
   prepare_repairs(view);
   const RepairPlan plan = plan_repairs(view, list_evicted_nodes(view), forced_nodes);
   view.repair_shortfall = sum_shortfall(view, plan.unplaced_groups);

@@ -19,10 +19,15 @@ std::set<NodeId> list_evicted_nodes(const ClusterView& view);
 // Makes the changes that precede plan_repairs. It takes no time for each user partition.
 void prepare_repairs(ClusterView& view);
 
+// Returns kUnavailable while a new control primary does not know which nodes are down or full,
+// which lasts for at most session_timeout. No plan may be made then.
+Result<> check_nodes_reported(const ClusterView& view);
+
 // Replaces targets that are being decommissioned or have been down for too long, and brings groups
 // to their topic's replica count, as far as space allows. Returns how many groups changed; one call
 // changes a bounded number. Unless it moves a group off one of forced_nodes, a planned change waits
-// for a down or full node of a better rack.
+// for a down or full node of a better rack. Unless check_nodes_reported, it leaves everything to
+// the PlacementPlanner.
 std::size_t repair_assignments(ClusterView& view, const std::vector<NodeId>& forced_nodes = {});
 
 // Their replicas are rebuilt without rereplication_delay, until they return.

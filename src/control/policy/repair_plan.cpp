@@ -2,6 +2,7 @@
 
 #include "control/policy/health.h"
 #include "control/policy/permits.h"
+#include "control/policy/redundancy.h"
 #include "control/policy/repair.h"
 
 namespace vrlog::control {
@@ -31,7 +32,7 @@ class RepairPlanner {
       if (has_only_nearly_full_disks(view, id)) stopped_receivers_.insert(id);
     }
     for (const NodeId node : list_data_nodes(metadata_)) {
-      if (view.is_down(node) && !is_evicted(node)) down_nodes_.push_back(node);
+      if (view.is_down(node)) (is_evicted(node) ? lost_nodes_ : down_nodes_).push_back(node);
     }
   }
 
@@ -75,24 +76,19 @@ class RepairPlanner {
            assignment.membership.find_member(node) == nullptr;
   }
 
-  // Gives the slot of each stopped learner back to a member that was to leave.
   bool cancel_copies(GroupId group) {
     const Assignment& assignment = *metadata_.find_assignment(group);
-    std::vector<NodeId> leaving_nodes = assignment.list_member_nodes();
-    std::erase_if(leaving_nodes, [&](NodeId node) { return assignment.has_target(node); });
-    Move move{group, assignment.target_nodes, assignment.target_nodes};
-    for (NodeId& target : move.new_targets) {
-      if (!is_stopped_learner(group, assignment, target)) continue;
-      plan_.unplaced_groups.push_back(group);
-      if (leaving_nodes.empty() || !should_cancel_copies(view_, target)) continue;
-      target = leaving_nodes.back();
-      leaving_nodes.pop_back();
+    for (const NodeId target : assignment.target_nodes) {
+      if (is_stopped_learner(group, assignment, target)) plan_.unplaced_groups.push_back(group);
     }
+    Move move{group, assignment.target_nodes, remove_stopped_learners(view_, group, assignment)};
     // can_change_targets does not count the learners that an earlier change has dropped.
-    if (move.new_targets == move.old_targets || assignment.has_abandoned_move ||
-        !can_change_targets(view_, assignment, move.new_targets) ||
-        !find_move_blocker(view_, move).empty())
-      return false;
+    if (move.new_targets == move.old_targets || assignment.has_abandoned_move) return false;
+    if (!can_change_targets(view_, assignment, move.new_targets)) {
+      // record_memberships cancels the copies.
+      move.new_targets = move.old_targets;
+      move.needs_new_epoch = true;
+    }
     plan_.moves.push_back(std::move(move));
     return true;
   }
@@ -126,10 +122,21 @@ class RepairPlanner {
     if (move.new_targets == old_targets ||
         !can_change_targets(view_, assignment, move.new_targets) ||
         !find_move_blocker(view_, move).empty() ||
-        should_await_better_rack(layout, move, down_nodes_))
+        should_await_better_rack(layout, move, down_nodes_) ||
+        (loses_rack_diversity(move) && should_await_better_rack(layout, move, lost_nodes_)))
       return;
     layout.set_targets(index, move.new_targets);
     plan_.moves.push_back(std::move(move));
+  }
+
+  // Only for a move that keeps the number of replicas.
+  bool loses_rack_diversity(const Move& move) const {
+    const auto has_rack_majority = [this](const std::vector<NodeId>& nodes) {
+      return has_majority_in_one_rack(list_racks(metadata_, nodes));
+    };
+    return move.new_targets.size() == move.old_targets.size() &&
+           (count_racks(metadata_, move.new_targets) < count_racks(metadata_, move.old_targets) ||
+            (has_rack_majority(move.new_targets) && !has_rack_majority(move.old_targets)));
   }
 
   std::size_t count_kept_nodes(const std::vector<NodeId>& nodes) const {
@@ -166,11 +173,38 @@ class RepairPlanner {
   std::set<NodeId> stopped_receivers_;
   // The data nodes that are down and not evicted yet.
   std::vector<NodeId> down_nodes_;
+  // Those that are down and evicted.
+  std::vector<NodeId> lost_nodes_;
   std::map<TopicId, Layout> layouts_;
   RepairPlan plan_;
 };
 
 }  // namespace
+
+std::vector<NodeId> remove_stopped_learners(const ClusterView& view, GroupId group,
+                                            const Assignment& assignment) {
+  const ClusterMetadata& metadata = view.get_metadata();
+  std::vector<NodeId> leaving_nodes = assignment.list_member_nodes();
+  std::erase_if(leaving_nodes, [&](NodeId node) { return assignment.has_target(node); });
+  Move move{group, assignment.target_nodes, assignment.target_nodes};
+  for (NodeId& target : move.new_targets) {
+    if (leaving_nodes.empty() || group.topic < kFirstUserTopic ||
+        assignment.membership.find_member(target) != nullptr ||
+        !has_only_nearly_full_disks(view, target) || !should_cancel_copies(view, target))
+      continue;
+    const auto get_cost = [&](NodeId node) {
+      const NodeInfo& info = *metadata.find_node(node);
+      const auto shares_rack = [&](NodeId other) {
+        return other != target && metadata.find_node(other)->rack == info.rack;
+      };
+      return std::tuple(!view.is_up(node), info.state != NodeState::kActive,
+                        std::ranges::count_if(move.new_targets, shares_rack));
+    };
+    target = std::ranges::min(leaving_nodes, {}, get_cost);
+    std::erase(leaving_nodes, target);
+  }
+  return find_move_blocker(view, move).empty() ? move.new_targets : move.old_targets;
+}
 
 SpaceShortfall sum_shortfall(const ClusterView& view, const std::vector<GroupId>& unplaced_groups) {
   if (unplaced_groups.empty()) return {};

@@ -14,6 +14,11 @@ struct RepairPlan {
   std::vector<GroupId> unplaced_groups;
 };
 
+// Returns the targets of assignment, in which each learner without space has given its slot back to
+// a member that was to leave: if possible to one that is up, and in another rack than the others.
+std::vector<NodeId> remove_stopped_learners(const ClusterView& view, GroupId group,
+                                            const Assignment& assignment);
+
 SpaceShortfall sum_shortfall(const ClusterView& view, const std::vector<GroupId>& unplaced_groups);
 
 // Returns targets with replica_count nodes and without evicted_nodes, as far as layout has nodes

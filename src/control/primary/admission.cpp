@@ -4,6 +4,7 @@
 #include "base/probe.h"
 #include "control/policy/formats.h"
 #include "control/policy/history.h"
+#include "control/policy/repair_plan.h"
 #include "control/policy/roll/gates.h"
 #include "control/primary/volume_witness.h"
 #include "net/process_id.h"
@@ -126,6 +127,9 @@ void record_memberships(ClusterView& view, const std::vector<GroupReport>& repor
     Assignment& changed = delta.assignments[report.group] = *assignment;
     changed.membership = report.membership;
     changed.has_abandoned_move = false;
+    // No primary ends this epoch before it has this delta, so none can make a dropped learner a
+    // member. No later delta has that guarantee.
+    changed.target_nodes = remove_stopped_learners(view, report.group, changed);
   }
   if (!delta.assignments.empty()) view.change_metadata(std::move(delta));
 }

@@ -166,6 +166,15 @@ void Primary::handle_admin(NodeId caller, const AdminRequest& request,
   }));
 }
 
+// It takes time only for the classes of the caller's groups, and so needs no copy of the view. It
+// relies on has_quorum, because wait_for_commit would add an entry to the log for each probe.
+ReplyBody Primary::check_readiness(NodeId caller) {
+  refresh_view();
+  if (history_guard_.is_behind() || !view_.is_up(caller))
+    return Failure{FailureCode::kUnavailable, "the node has no control session"};
+  return make_admin_reply(serialize_json({{"blocker", find_readiness_blocker(view_, caller)}}));
+}
+
 void Primary::answer_from_copy(const AdminRequest& request, std::uint64_t delta_count,
                                Function<void(ReplyBody)> on_reply) {
   reader_.submit_job([this, request, delta_count,

@@ -18,6 +18,8 @@ namespace vrlog::control {
 // ClusterView, proposes them, and sends committed changes to the nodes.
 class Primary {
  public:
+  static constexpr std::string_view kReadinessOperation = "node.check_readiness";
+
   struct Dependencies {
     NodeId local_node;
     const ControlOptions& options;
@@ -50,6 +52,8 @@ class Primary {
   // Returns false if sender has no such session.
   bool handle_heartbeat(Sender sender, const Heartbeat& heartbeat);
   void handle_admin(NodeId caller, const AdminRequest& request, Function<void(ReplyBody)> on_reply);
+  // Runs kReadinessOperation. See Agent::request_readiness_blocker.
+  ReplyBody check_readiness(NodeId caller);
   // Sends a predecessor the deltas after version, and each broadcast until its connection closes.
   ReplyBody add_subscriber(Sender sender, MetadataVersion version);
   void handle_connection_closed(net::ConnectionId connection);

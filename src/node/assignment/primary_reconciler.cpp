@@ -145,7 +145,7 @@ void PrimaryReconciler::reconcile_members(const control::Assignment& assignment,
   // nodes and clients know. Last, it replaces a lost kReconfigure entry, which other replicas need.
   const bool needs_new_epoch =
       replica_.get_protocol().get_applied_state().membership.epoch < membership.epoch ||
-      (assignment.has_abandoned_move && !assignment.is_moving()) ||
+      assignment.has_abandoned_move ||
       (known_leader != nullptr && known_leader->leader_epoch > get_reported_epoch());
   if (!has_learner && !assignment.is_moving() && !needs_new_epoch) return;
   limit_idle_duration();

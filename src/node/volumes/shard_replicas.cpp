@@ -70,6 +70,8 @@ Result<> ShardReplicas::open_replicas(const std::vector<ShardVolume>& volumes) {
 void ShardReplicas::apply_metadata(std::shared_ptr<const control::ClusterMetadata> metadata) {
   const auto previous = std::exchange(metadata_, std::move(metadata));
   const std::uint64_t rebalance_rate = metadata_->rebalance.bytes_per_second;
+  if (previous && previous->rebalance.bytes_per_second != rebalance_rate)
+    rebalance_limiter_.discard_charges();
   if (rebalance_rate > 0) rebalance_limiter_.set_rate(rebalance_rate / dependencies_.shard_count);
   for (const auto& part : parts_) {
     replica::ReplicaContext& context = part->replicas.get_context();
@@ -227,12 +229,27 @@ replica::ReplicaSet::HeartbeatsByNode ShardReplicas::handle_tick(MonotonicTime n
   }
   if (parts_.size() > 1) detect_stalls(now);
   reconcile_standbys();
+  release_urgent_moves();
   if (dependencies_.options.data_directories.size() > 1 && !standbys_.is_changing_files()) {
     std::vector<replica::ReplicaSet*> sets;
     for_each_set([&](replica::ReplicaSet& set) { sets.push_back(&set); });
     balancer_.handle_tick(sets, now);
   }
   return heartbeats;
+}
+
+// A transfer selects its limiter for each chunk, and at a low rate it can wait for hours before
+// that.
+void ShardReplicas::release_urgent_moves() {
+  if (!metadata_ || metadata_->rebalance.bytes_per_second == 0) return urgent_moves_.clear();
+  std::set<GroupId> groups;
+  for_each_active_replica([&](const replica::HostedReplica& replica) {
+    if (replica.is_transferring() &&
+        replaces_lost_member(*metadata_, dependencies_.view.down_nodes, replica.get_group()))
+      groups.insert(replica.get_group());
+  });
+  if (!std::ranges::includes(urgent_moves_, groups)) rebalance_limiter_.discard_charges();
+  urgent_moves_ = std::move(groups);
 }
 
 void ShardReplicas::reconcile_standbys() {

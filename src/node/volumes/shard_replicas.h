@@ -117,12 +117,15 @@ class ShardReplicas {
   void run_on_all(absl::FunctionRef<void(replica::ReplicaSet&, Task)> action, Task on_done);
   void place_replica(GroupId group, const control::Assignment* assignment);
   void publish_status(Part& part) const;
+  void release_urgent_moves();
   void reconcile_standbys();
   void detect_stalls(MonotonicTime now);
 
   AssignmentFollower::Dependencies dependencies_;
   replica::TransferLimiter limiter_;
   replica::TransferLimiter rebalance_limiter_{dependencies_.loop, 0};
+  // The transfers that rebalance_limiter_ did not apply to at the last tick.
+  std::set<GroupId> urgent_moves_;
   FoundingProof founding_proof_;
   std::shared_ptr<const control::ClusterMetadata> metadata_;
   std::vector<std::unique_ptr<Part>> parts_;

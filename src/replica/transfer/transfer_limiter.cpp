@@ -36,6 +36,12 @@ void TransferLimiter::charge_bytes(std::size_t size) {
   schedule_grant();
 }
 
+void TransferLimiter::discard_charges() {
+  next_grant_time_ = loop_.get_monotonic_time();
+  grant_times_.clear();
+  schedule_grant();
+}
+
 bool TransferLimiter::can_grant_permit() const {
   return !waiters_.empty() &&
          permit_count_ < kBasePermitCount + (waiters_.size() / kWaitersPerExtraPermit);

@@ -19,6 +19,8 @@ class TransferLimiter {
   TransferLimiter(io::EventLoop& loop, std::uint64_t bytes_per_second);
 
   void set_rate(std::uint64_t bytes_per_second) { bytes_per_second_ = bytes_per_second; }
+  // Ends the delay that charge_bytes has caused so far.
+  void discard_charges();
   // Grants permits by increasing remaining_chunk_count, then in order, and never inside this call.
   // Transfers therefore end one after another. Every eighth permit goes to the oldest waiter, so
   // that none starves. See journal/design/rebuild-beside-appends.md.
