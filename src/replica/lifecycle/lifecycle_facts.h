@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "base/time.h"
+#include "format/entry.h"
 #include "format/membership.h"
 
 // The inputs of plan_lifecycle_step.
@@ -44,6 +45,8 @@ struct Departure {
   // The last heartbeat of a serving primary.
   MonotonicTime served_time;
   NodeId serving_node;
+  // That heartbeat's view, unless a later one has shown that the group does not serve in it.
+  std::optional<format::EpochView> serving_view;
   // The primary's last head before removal_time, until that is committed.
   std::optional<Op> awaited_commit;
   // The highest epoch of any heartbeat.

@@ -136,13 +136,22 @@ void observe_heartbeat(Departure& departure, NodeId sender, const vsr::Heartbeat
   if (!departure.removal_time) return;
   departure.heard_epoch = std::max(departure.heard_epoch, heartbeat.view.epoch);
   const auto* start_view = heartbeat.find_message<vsr::StartView>();
+  if (start_view == nullptr ? departure.serving_view < heartbeat.view : !start_view->is_serving)
+    departure.serving_view.reset();
   if (start_view == nullptr || !start_view->is_serving) return;
   // A primary that a restore has left behind the assignment can still count on this replica.
   if (assignment.membership != nullptr && heartbeat.view.epoch < assignment.membership->epoch)
     return;
   departure.serving_node = sender;
-  if (time.now - std::exchange(departure.served_time, time.now) > time.failure_timeout)
-    departure.removal_time = get_removal_time(time);
+  // A shard with many active groups sends their heartbeats rarely, so a gap inside one view is no
+  // sign of an outage. It counts as one failure timeout of service.
+  const Duration excess_gap =
+      time.now - std::exchange(departure.served_time, time.now) - time.failure_timeout;
+  const bool is_same_view = std::exchange(departure.serving_view, heartbeat.view) == heartbeat.view;
+  if (excess_gap > Duration::zero()) {
+    departure.removal_time =
+        is_same_view ? *departure.removal_time + excess_gap : get_removal_time(time);
+  }
   // Any entry that the primary proposed before it noticed the suspension can name this replica.
   if (time.now < *departure.removal_time) departure.awaited_commit = start_view->head.op;
   if (departure.awaited_commit <= heartbeat.commit.op || start_view->head == heartbeat.commit)

@@ -248,10 +248,28 @@ TEST_F(DepartureTest, EndsOnceThePrimaryHasCommittedItsLogOfTheRemovalTime) {
   EXPECT_EQ(send_heartbeats(1, 6), "delete history_verified");
 }
 
-TEST_F(DepartureTest, RestartsAfterAGapInTheHeartbeats) {
+TEST_F(DepartureTest, RestartsAfterAGapThatEndsInAnotherView) {
   EXPECT_EQ(send_heartbeats(6, 5), "suspend timeout_count=7");
   now += kTimeout;
+  ++heartbeat.view.view;
   EXPECT_EQ(send_heartbeats(1, 6), "suspend timeout_count=14");
+}
+
+TEST_F(DepartureTest, RestartsAfterAGapInWhichThePrimaryDidNotServe) {
+  EXPECT_EQ(send_heartbeats(6, 5), "suspend timeout_count=7");
+  is_serving = false;
+  send_heartbeats(1, 5);
+  is_serving = true;
+  EXPECT_EQ(send_heartbeats(1, 6), "suspend timeout_count=14");
+}
+
+TEST_F(DepartureTest, CountsEachGapInOneViewAsOneTimeout) {
+  for (int index = 0; index < 6; ++index) {
+    now += 9 * kTimeout;
+    EXPECT_EQ(send_heartbeats(1, 5), fmt::format("suspend timeout_count={}", 16 + (9 * index)));
+  }
+  now += 9 * kTimeout;
+  EXPECT_EQ(send_heartbeats(1, 6), "delete history_verified");
 }
 
 TEST_F(DepartureTest, IgnoresAPrimaryThatDoesNotServe) {
