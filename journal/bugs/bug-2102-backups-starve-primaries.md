@@ -1,7 +1,5 @@
 # Bug 2102: on saturated disks, a node's backups starve its primaries
 
-Open.
-
 - **Found by** the load of [bug 2101](bug-2101-overload-duplicates.md), after the removal of [batch files](../design/write-once.md). Eight default librdkafka
   producers offer 180 MB/s for 15 s to 24 partitions on three nodes whose disks are limited to 125 MiB/s, which is three times the capacity.
   Three runs stored 12,233, 1,289 and 0 duplicates of 540,000 records.
@@ -9,6 +7,9 @@ Open.
   up to 8 MiB for each group without that check. Once a node lags, the other two commit without it, and their entries keep its store backlogged. Its own
   primaries then admit little or nothing until the others' load ends. Reading does pause, but the appends that were already read reach their timeout.
   A Produce that expires is still stored if the primary admits it before its next change of token, and so is its retry.
+- **Fix:** Once a primary has waited for the WAL queue for a whole period, the shard's backups defer entries at the same limit for 2 s. The store then resumes
+  the group whose last append is the oldest, whether primary or backup. An expired request is also [withdrawn](../design/withdrawn-requests.md), so it is not stored beside its retry.
+- **Cost:** A saturated node lags further as a backup.
 - **Test:** `SaturatedDisk.EntriesOfOtherPrimariesDoNotStarveAnAppend`.
 
 ## Traces
@@ -40,4 +41,4 @@ That ended the timeout in the scenario, and limited the wait in a node to 12 s i
 
 Probably the longer WAL queues made the disks count as stalled, which they do once an entry has waited for `failure_timeout`. Each partition with duplicates had a route whose
 `request_hold_timeout` expired. A fix should therefore shorten the backups' share of the queue, and not lengthen the queue: for example, a backup could defer
-entries while a primary of its shard waits. That changes the flow control of replication, and was not tried.
+entries while a primary of its shard waits. That is the fix.

@@ -77,6 +77,10 @@ struct ReplicaContext {
   // Set with rebalance_limiter. Returns whether that limiter does not apply to the group's learner.
   std::function<bool(GroupId)> is_urgent_move;
   TransferStatistics statistics;
+  // The sum of vsr::Replica::get_staged_size.
+  std::size_t staged_size = 0;
+  // Until this time, backups take turns with the primaries at the limit of the WAL queue.
+  MonotonicTime shared_queue_end_time = MonotonicTime::min();
 };
 
 }  // namespace vrlog::replica

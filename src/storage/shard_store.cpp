@@ -206,13 +206,15 @@ void ShardStore::mark_applied(const format::Entry& entry) {
   notify_backlog_cleared();
 }
 
-bool ShardStore::is_backlogged(GroupId group) {
+bool ShardStore::exceeds_queue_limit(std::uint64_t factor) const {
   constexpr std::uint64_t kMaxQueuedSize = 4 << 20;
-  const std::uint64_t soft_limit = context_.record.wal.size / 8;
-  const bool is_backlogged =
-      context_.wal.is_full() ||
-      context_.wal.get_queued_size() > std::min(soft_limit, kMaxQueuedSize) ||
-      exceeds_unapplied_limit(group) || is_denied_ring_space(group);
+  return context_.wal.get_queued_size() >
+         factor * std::min(context_.record.wal.size / 8, kMaxQueuedSize);
+}
+
+bool ShardStore::is_backlogged(GroupId group) {
+  const bool is_backlogged = context_.wal.is_full() || exceeds_queue_limit() ||
+                             exceeds_unapplied_limit(group) || is_denied_ring_space(group);
   if (is_backlogged) backlogged_groups_.insert(group);
   return is_backlogged;
 }

@@ -92,6 +92,8 @@ class ShardStore {
 
   // While true, the host admits no client request for the group. append_entry still works.
   bool is_backlogged(GroupId group);
+  // Whether the WAL queue exceeds factor times the size at which every group is backlogged.
+  bool exceeds_queue_limit(std::uint64_t factor = 1) const;
   // Whether size more bytes of entries leave a part of the ring free, or the disk has space for all
   // that the ring holds. If not, it starts to free the ring.
   bool admit_peer_entries(std::size_t size);

@@ -28,12 +28,14 @@ class Effects {
   virtual void archive_entries(const std::vector<format::Entry>& /*entries*/) {}
   // See NodeMonitor. When the result for any node changes, the host ticks every replica.
   virtual bool has_node_failed(NodeId /*node*/) { return false; }
-  // True while the host applies nothing and its WAL is short of space. Entries that the replica
-  // wrote then could not be freed, and could block the writes that let the host resume.
+  // True while the host's WAL is short of space or time for the entries of peers. The replica
+  // leaves them with its peers, and fetches them at a later tick.
   virtual bool should_defer_entries() { return false; }
   // Whether the WAL accepts size more bytes of a peer's entries. If not, the replica asks again at
   // a later tick.
   virtual bool has_entry_space(std::size_t /*size*/) { return true; }
+  // Whether the replica may keep a Prepare that it cannot store yet. See get_staged_size.
+  virtual bool has_staging_space() const { return true; }
 };
 
 }  // namespace vrlog::vsr

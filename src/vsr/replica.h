@@ -143,6 +143,8 @@ class Replica {
   const AppliedState& get_applied_state() const { return applied_state_; }
   // The bytes of applied entries that are kept in memory for peers that catch up.
   std::size_t get_cache_size() const;
+  // That of the entries in memory that are not part of the log.
+  std::size_t get_staged_size() const { return staged_.get_size(); }
   void trim_cache(std::size_t max_size);
   // Lets the caller choose when the entries are freed. Only the destructor may follow.
   Log take_log() { return std::move(log_); }

@@ -143,7 +143,7 @@ Result<> Replica::receive_message(NodeId /*sender*/, const Prepare& prepare) {
       !is_backlogged() && effects_.has_entry_space(entry.frame.size()) && admit_entry(entry)) {
     append_entry(std::move(entry));
   } else if (entry.op > commit_ && !log_.contains(entry.get_id()) &&
-             staged_.get_size() < options_.max_pipeline_size) {
+             staged_.get_size() < options_.max_pipeline_size && effects_.has_staging_space()) {
     // Whatever its view, the entry may belong to the next log that this replica installs.
     staged_.add_entry(std::move(entry));
   }

@@ -1,6 +1,5 @@
 // Disks that write more slowly than producers send.
 #include "fault_cluster.h"
-#include "known_bug.h"
 
 namespace vrlog::control {
 namespace {
@@ -58,8 +57,22 @@ TEST(SaturatedDisk, EntriesOfOtherPrimariesDoNotStarveAnAppend) {
   set_disk_latency(100us);
   cluster.run_for(1s);
   if (error == protocol::kRequestTimedOut) cluster.append_value(1, "value");
-  const Values values = cluster.read_values(1);
-  expect_known_bug(2102, [&] { EXPECT_EQ(values, Values{"value"}); });
+  EXPECT_EQ(error, protocol::kNoError);
+  EXPECT_EQ(cluster.read_values(1), Values{"value"});
+}
+
+TEST(SaturatedDisk, StalledBackupLeavesEntriesWithItsPeers) {
+  constexpr int kAppendCount = 100;
+  FaultCluster cluster;
+  const auto get_head = [&](int node) {
+    return cluster.find_replica(node).at("head_op").get<int>();
+  };
+  const int initial_head = get_head(3);
+  cluster.get_node(3).machine.stall_disk(10s);
+  for (int index = 0; index < kAppendCount; ++index) cluster.append_value(1, make_filler(8 << 10));
+  // The queue of a WAL of 256 KiB takes 16 such entries.
+  EXPECT_LT(get_head(3), initial_head + 25);
+  cluster.wait_until([&] { return get_head(3) >= initial_head + kAppendCount; }, "the catch-up");
 }
 
 }  // namespace

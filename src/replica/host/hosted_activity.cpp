@@ -25,7 +25,7 @@ void HostedReplica::collect_heartbeats(
 
 void HostedReplica::handle_tick(MonotonicTime now) {
   if (is_closed()) return;
-  is_replay_postponed_ = false;
+  is_replay_postponed_ = has_deferred_entries_ = should_resume_entries_ = false;
   liveness_generation_ = context_.liveness_generation;
   replica_.handle_tick(now);
   advance_replica();

@@ -48,7 +48,8 @@ void HostedReplica::update_witness() {
 
 void HostedReplica::advance_replica() {
   // A request or a peer's message does not wait for the sweep that reports a failed node.
-  if (liveness_generation_ != context_.liveness_generation && !is_closed())
+  if ((liveness_generation_ != context_.liveness_generation || should_resume_entries_) &&
+      !is_closed())
     return handle_tick(get_time());
   if (replica_.get_fork() && !is_closed()) {
     if (!is_installing()) transfer_.reset();
@@ -63,6 +64,7 @@ void HostedReplica::advance_replica() {
   update_witness();
   apply_entries();
   if (is_closed()) return;
+  report_staged_size(replica_.get_staged_size());
   if (!is_leading() && can_start_leading() && context_.owner.prepare_leading(*this) &&
       skip_lost_leader_epochs()) {
     leading_view_ = replica_.get_leading_view();

@@ -5,6 +5,12 @@
 
 // The part of HostedReplica that opens and closes it, and performs the I/O of the protocol.
 namespace vrlog::replica {
+namespace {
+
+// The entries of peers may fill the WAL queue to this multiple of the limit for requests.
+constexpr std::uint64_t kPeerQueueFactor = 4;
+
+}  // namespace
 
 HostedReplica::HostedReplica(ReplicaContext& context, const GroupType& type, vsr::BootState boot)
     : context_(context),
@@ -56,6 +62,7 @@ Result<std::unique_ptr<HostedReplica>> HostedReplica::open_replica(
 void HostedReplica::close_replica() {
   lifecycle_ = Lifecycle::kClosed;
   if (is_leading()) stop_leading();
+  report_staged_size(0);
   admission_.set_location({});
   admission_.answer_probes();
   proposals_.abandon_proposals();
@@ -95,7 +102,27 @@ void HostedReplica::write_entry(const format::Entry& entry) {
 }
 
 bool HostedReplica::should_defer_entries() {
-  return is_applying_paused() && context_.store.is_backlogged(group_);
+  storage::ShardStore& store = context_.store;
+  // Entries that are written while nothing is applied cannot be freed, and could block the writes
+  // that let the replica resume.
+  if (is_applying_paused()) return store.is_backlogged(group_);
+  if (group_ == kControlGroup || !store.exceeds_queue_limit()) return false;
+  const bool should_defer =
+      (store.exceeds_queue_limit(kPeerQueueFactor) ||
+       (type_.has_records() && get_time() < context_.shared_queue_end_time)) &&
+      store.is_backlogged(group_);
+  has_deferred_entries_ = has_deferred_entries_ || should_defer;
+  return should_defer;
+}
+
+bool HostedReplica::has_staging_space() const {
+  return context_.staged_size - reported_staged_size_ + replica_.get_staged_size() <
+         2 * context_.options.entry_cache_size;
+}
+
+void HostedReplica::handle_backlog_cleared() {
+  should_resume_entries_ = has_deferred_entries_;
+  schedule_advance();
 }
 
 void HostedReplica::handle_wal_progress(storage::WalSequence durable_sequence) {

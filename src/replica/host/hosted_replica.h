@@ -52,6 +52,8 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   // Returns for how long an inactive replica needs no tick unless an event arrives.
   Duration get_idle_duration(MonotonicTime now) const;
   void handle_wal_progress(storage::WalSequence durable_sequence);
+  // storage::ShardStore::is_backlogged may now return false.
+  void handle_backlog_cleared();
   void handle_request(RoutedRequest& request, ReplyAddress reply_address, AdmissionPacer& pacer);
   // Applies entries and admits requests at the end of this iteration.
   void schedule_advance();
@@ -156,6 +158,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
     return machine_->get_record_store() == nullptr ? !context_.store.is_denied_ring_space(group_)
                                                    : context_.store.admit_peer_entries(size);
   }
+  bool has_staging_space() const override;
   bool has_node_failed(NodeId node) override { return context_.owner.has_node_failed(node); }
   bool is_applying_paused() const;
   // A copy for a move or a rebuild leaves the last space of a disk to the members on it.
@@ -223,6 +226,9 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   void advance_replica();
   void advance_leadership_check();
   void update_witness();
+  void report_staged_size(std::size_t size) {
+    context_.staged_size += size - std::exchange(reported_staged_size_, size);
+  }
   void apply_entries();
   bool can_start_leading() const;
   bool skip_lost_leader_epochs();
@@ -271,6 +277,8 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   std::optional<MonotonicTime> cache_pin_deadline_;
   std::vector<Task> seal_waiters_;
   std::set<NodeId> fenced_nodes_;
+  // This replica's part of ReplicaContext::staged_size.
+  std::size_t reported_staged_size_ = 0;
   std::uint32_t period_count_ = 0;
   // ReplicaContext::liveness_generation at the last tick.
   std::uint32_t liveness_generation_ = context_.liveness_generation;
@@ -282,6 +290,10 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   bool is_admitting_ = false;
   // can_propose has returned false. Its callers run again before the next request is admitted.
   mutable bool has_refused_proposal_ = false;
+  // should_defer_entries has returned true since the last tick.
+  bool has_deferred_entries_ = false;
+  // The WAL has asked for an advance, in which the protocol stores those entries.
+  bool should_resume_entries_ = false;
   bool is_seal_handled_ = false;
   bool is_deleted_ = false;
   // The calls of drain_proposals that have not completed.

@@ -6,6 +6,8 @@ namespace {
 
 // The bytes of request bodies that share one entry. A larger request gets an entry of its own.
 constexpr std::size_t kMaxPackedSize = 512 << 10;
+// For how long backups leave a share of the WAL queue to a primary that has waited for a period.
+constexpr Duration kQueueSharingDuration = 2s;
 
 }  // namespace
 
@@ -78,6 +80,7 @@ void HostedReplica::admit_requests() {
 }
 
 // The senders of the waiting requests have timed out. A new token refuses those requests.
+// Before that, the entries of other nodes' primaries make room for them.
 void HostedReplica::expire_requests(MonotonicTime now) {
   admission_.get_requests().shrink_if_empty();
   if (admission_.get_requests().empty()) {
@@ -86,6 +89,8 @@ void HostedReplica::expire_requests(MonotonicTime now) {
     admission_stall_start_ = now;
   } else if (now - *admission_stall_start_ > context_.options.request_hold_timeout) {
     publish_location();
+  } else if (context_.store.exceeds_queue_limit()) {
+    context_.shared_queue_end_time = now + kQueueSharingDuration;
   }
 }
 

@@ -86,7 +86,7 @@ void ReplicaSet::handle_disk_full_changed(bool is_full) {
 }
 
 void ReplicaSet::handle_backlog_cleared(GroupId group) {
-  if (HostedReplica* replica = find_replica(group)) replica->schedule_advance();
+  if (HostedReplica* replica = find_replica(group)) replica->handle_backlog_cleared();
 }
 
 void ReplicaSet::handle_fatal_error(const Error& error) {
