@@ -8,6 +8,7 @@
 #include "io/event_loop.h"
 #include "kafka/backend.h"
 #include "kafka/bulk_queue.h"
+#include "kafka/producer_arrivals.h"
 #include "kafka/quota_ledger.h"
 #include "kafka/traffic_meter.h"
 #include "vsr/request.h"
@@ -38,6 +39,7 @@ struct ServerOptions {
   // Shared by the Servers of one node.
   std::shared_ptr<QuotaLedger> quota_ledger = std::make_shared<QuotaLedger>();
   std::shared_ptr<BulkQueue> bulk_queue = std::make_shared<BulkQueue>();
+  std::shared_ptr<ProducerArrivals> producer_arrivals = std::make_shared<ProducerArrivals>();
   std::shared_ptr<std::atomic_uint64_t> node_connection_count =
       std::make_shared<std::atomic_uint64_t>();
 };

@@ -85,6 +85,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
         all_shards_{loop} {
     options_.kafka.node_id = options_.node_id;
     options_.kafka.node_connection_count = std::make_shared<std::atomic_uint64_t>();
+    options_.kafka.producer_arrivals =
+        std::make_shared<kafka::ProducerArrivals>(loop.get_monotonic_time());
     options_.replica.readable_versions = options_.format_versions;
   }
 

@@ -60,8 +60,11 @@ struct Responder {
   vsr::ReplyCallback on_reply;
 
   template <typename Body>
-  void send_reply(const Body& body, Buffer data = {}) {
-    on_reply({.body = format::encode_value(body, version), .data = std::move(data)});
+  void send_reply(const Body& body, Buffer data = {},
+                  MonotonicTime answer_time = MonotonicTime::max()) {
+    on_reply({.body = format::encode_value(body, version),
+              .data = std::move(data),
+              .answer_time = answer_time});
   }
 
   void send_not_executed() { on_reply({.outcome = vsr::Outcome::kNotExecuted}); }

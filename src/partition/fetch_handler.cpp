@@ -192,7 +192,10 @@ void FetchHandler::start_timer(MonotonicTime deadline) {
 
 void FetchHandler::finish_fetch(Iterator fetch, Status status, Buffer batches) {
   const FetchReply reply = make_reply(status, fetch->second.request, batches);
-  fetches_.extract(fetch).mapped().responder.send_reply(reply, std::move(batches));
+  const MonotonicTime answer_time = fetch->second.request.max_wait_ms > 0
+                                        ? context_.loop.get_monotonic_time()
+                                        : MonotonicTime::max();
+  fetches_.extract(fetch).mapped().responder.send_reply(reply, std::move(batches), answer_time);
 }
 
 Offset FetchHandler::get_readable_end(const FetchRequest& request) const {

@@ -54,12 +54,26 @@ struct Origin {
   }
 };
 
+// The connection of a client that waits for a response.
+class RequesterConnection {
+ public:
+  virtual ~RequesterConnection() = default;
+
+  // Whether the client can no longer get the response. It can cost a system call.
+  virtual bool has_client_left() = 0;
+};
+
 // Who waits for the reply to an ordered request.
 struct Requester {
+  // That of a request without a response, which is executed however long it has waited.
+  static constexpr Duration kNoTimeout = Duration::max();
+
   // 0 stands for all requesters other than the connections of producers.
   std::uint64_t connection_nonce = 0;
   // How long it waits for a primary that is serving, if that exceeds request_hold_timeout.
   Duration timeout{};
+  // Unless it is null, it is valid on the submitting shard until the request is answered.
+  RequesterConnection* connection = nullptr;
 };
 
 struct Request {
@@ -101,6 +115,9 @@ struct Reply {
   Buffer data;
   // Replaces body inside a node. It is not encoded, so a forwarded reply must get its body first.
   std::optional<AppendResult> append_result;
+  // A long poll was not answered before this time on this node's clock. It is not encoded, so the
+  // router estimates it for a forwarded reply.
+  MonotonicTime answer_time = MonotonicTime::max();
 
   static void visit_fields(auto& self, auto& field) {
     field("outcome", self.outcome);

@@ -109,7 +109,7 @@ bool Connection::can_detach() {
 bool Connection::can_dispatch() const {
   if (is_removal_scheduled_ || (!on_detached_.expired() && pipeline_.has_pending_appends()))
     return false;
-  return !call_ && !pipeline_.is_validating() && !is_exporting_ && !is_awaiting_room_ &&
+  return !call_ && !pipeline_.is_holding_request() && !is_exporting_ && !is_awaiting_room_ &&
          !is_awaiting_metadata_ && !pipeline_.is_waiting_for_admission() &&
          !(throttle_ && throttle_->is_throttled()) &&
          stream_->get_queued_output_size() + pipeline_.get_unsent_size() <= kMaxUnsentOutputSize;
@@ -230,12 +230,12 @@ void Connection::resume_after_throttle() {
 void Connection::write_bytes(Bytes bytes) {
   input_delays_.record_produce_response(context_.get_coarse_time());
   has_new_output_ = true;
-  if (stream_) stream_->write_bytes(bytes);
+  if (stream_ && !is_output_discarded_) stream_->write_bytes(bytes);
 }
 
 void Connection::write_buffer(const Buffer& buffer) {
   has_new_output_ = true;
-  if (stream_) stream_->write_buffer(buffer);
+  if (stream_ && !is_output_discarded_) stream_->write_buffer(buffer);
 }
 
 void Connection::finish_call(const Buffer& header, const std::vector<Buffer>& body) {
@@ -271,7 +271,8 @@ bool Connection::poll_close_delay() {
 
 void Connection::update_state() {
   if (is_dispatching_ || is_removal_scheduled_) return;
-  const bool is_idle = !call_ && !pipeline_.is_validating() && !pipeline_.has_pending_appends();
+  const bool is_idle =
+      !call_ && !pipeline_.is_holding_request() && !pipeline_.has_pending_appends();
   measure_output();
   if (is_closing_ && is_idle && (is_exporting_ || (queued_output_size_ == 0 && poll_close_delay())))
     close_stream();
@@ -455,6 +456,7 @@ void Connection::close_stream() {
   stream_.reset();
   if (call_) std::exchange(call_, nullptr)->deactivate_call();
   if (pipeline_.is_validating()) pipeline_.cancel_validation();
+  pipeline_.cancel_probe();
   set_buffered_input_size(0);
   release_input_reservation();
   measure_output();

@@ -58,7 +58,8 @@ class Connection final : public io::StreamHandler {
   void write_buffer(const Buffer& buffer);
 
   io::Address get_remote_address() const { return stream_->get_remote_address(); }
-  bool has_peer_closed() const { return stream_->has_peer_closed(); }
+  bool has_peer_closed() const { return !stream_ || stream_->has_peer_closed(); }
+  std::size_t measure_undelivered_size() const { return stream_->measure_undelivered_size(); }
   // Follows a small Fetch response that has left no backlog.
   void pace_next_read();
   // Whether that has happened recently.
@@ -97,6 +98,11 @@ class Connection final : public io::StreamHandler {
   void finish_call(const Buffer& header, const std::vector<Buffer>& body);
   // Stores no more batches, and closes once the requests that have arrived are answered.
   void close_after_responses(std::string_view reason);
+  // Sends nothing more, not even the responses of earlier requests.
+  void abort_connection(std::string_view reason) {
+    close_after_responses(reason);
+    is_output_discarded_ = true;
+  }
   // Makes the next such close wait briefly, unless a second one follows.
   // Requests are answered meanwhile, and their batches are refused. kafka-python discards the
   // responses that it reads together with the end of the stream, and then repeats stored batches.
@@ -201,6 +207,7 @@ class Connection final : public io::StreamHandler {
   bool is_dispatching_ = false;
   bool is_input_paused_ = false;
   bool is_closing_ = false;
+  bool is_output_discarded_ = false;
   bool is_close_delayed_ = false;
   bool is_exporting_ = false;
   bool is_timeout_check_scheduled_ = false;

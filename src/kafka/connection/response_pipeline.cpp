@@ -64,6 +64,13 @@ KafkaError parse_append_reply(const vsr::Reply& reply, partition::AppendReply& r
   return kRequestTimedOut;
 }
 
+// All batches of a request come from one producer.
+bool has_awaited_unsequenced_batch(const ProduceRequest& request) {
+  return request.acks != 0 && !request.topics.empty() &&
+         !request.topics.front().partitions.empty() &&
+         !partition::has_idempotent_header(request.topics.front().partitions.front().records);
+}
+
 // Overwrites the fields that follow ProducePartitionResponse::result_position.
 void overwrite_result(std::uint8_t* output, ApiVersion version, KafkaError error,
                       const partition::AppendReply& result) {
@@ -94,14 +101,16 @@ bool ResponsePipeline::admit_bulk_request(std::size_t size) {
 }
 
 // Inlining the codec saves about 45 ns a request (journal/design/kafka-produce-path.md).
-[[gnu::flatten]] Result<> ResponsePipeline::dispatch_produce(const RequestFrame& frame) {
+[[gnu::flatten]] Result<> ResponsePipeline::dispatch_request(const RequestFrame& frame,
+                                                             bool is_client_checked) {
   ProduceRequest& request = context_.produce_request;
   ProduceResponse& response = context_.produce_response;
   if (Result<> decoded = decode_request(frame, request); !decoded) {
     request = {};
     return decoded;
   }
-  if (!validator_ && needs_codec(context_.backend, request) && !start_validation(frame)) {
+  if ((!is_client_checked && has_awaited_unsequenced_batch(request) && !check_client(frame)) ||
+      (!validator_ && needs_codec(context_.backend, request) && !start_validation(frame))) {
     request = {};
     return {};
   }
@@ -137,11 +146,30 @@ bool ResponsePipeline::admit_bulk_request(std::size_t size) {
   return {};
 }
 
+[[gnu::noinline]] bool ResponsePipeline::check_client(const RequestFrame& frame) {
+  using enum ClientLiveness::Verdict;
+  constexpr std::string_view kReason = "the client has abandoned a batch without idempotence";
+  const auto verdict = connection_.is_closing() ? kConnected : liveness_.check_client();
+  if (verdict == kLeft) connection_.close_after_responses(kReason);
+  if (verdict != kNeedsProbe) return true;
+  // After an earlier probe's byte, this probe waits for the rest of that response.
+  const bool is_byte_written = !std::exchange(is_first_byte_sent_, true);
+  if (is_byte_written) connection_.write_bytes(std::array<std::uint8_t, 1>{});
+  const auto on_done = [this, frame, kReason](bool is_connected) {
+    if (!is_connected) connection_.close_after_responses(kReason);
+    const Result<> result = dispatch_request(frame, true);
+    CHECK(result, "{}", result.error().message);
+    connection_.update_state();
+  };
+  liveness_.start_probe(on_done, is_byte_written);
+  return false;
+}
+
 [[gnu::noinline]] bool ResponsePipeline::start_validation(const RequestFrame& frame) {
   validator_ = std::make_unique<BatchValidator>(context_, session_.sasl.user_name, frame,
                                                 context_.produce_request);
   return validator_->validate_batches([this] {
-    const Result<> result = dispatch_produce(RequestFrame(validator_->get_frame()));
+    const Result<> result = dispatch_request(RequestFrame(validator_->get_frame()), true);
     CHECK(result, "{}", result.error().message);
     connection_.update_state();
   });
@@ -266,7 +294,11 @@ void ResponsePipeline::submit_batch(ApiVersion version, const TopicInfo& topic,
   vsr::Request request = partition::BatchView(records).is_transactional()
                              ? make_transactional_request(batch, std::move(records))
                              : partition::make_append_request(std::move(records));
-  request.requester = {session_.nonce, context_.produce_request.timeout_ms * 1ms};
+  const bool has_response = context_.produce_request.acks != 0;
+  request.requester =
+      has_response
+          ? vsr::Requester{session_.nonce, context_.produce_request.timeout_ms * 1ms, &liveness_}
+          : vsr::Requester{session_.nonce, vsr::Requester::kNoTimeout};
   if (is_lookup) request.offset_count = 0;
   if (topic.is_mirror_target && partition::is_mirrored(request.body) &&
       !partition::is_skip_batch(request.body)) [[unlikely]]
@@ -278,7 +310,6 @@ void ResponsePipeline::submit_batch(ApiVersion version, const TopicInfo& topic,
     return context_.router.submit_request(batch.group, std::move(request), on_reply);
   vsr::Arrival arrival = connection_.make_arrival();
   // With acks=0 the client would not learn of a refusal, so a mere quota would lose its records.
-  const bool has_response = context_.produce_request.acks != 0;
   if (has_response && topic.checks_origins)
     request.origin = connection_.get_unsequenced_appends().make_origin(batch.group);
   if (!has_response || topic.checks_origins) arrival.backlog = arrival.silence = {};
@@ -434,13 +465,21 @@ void ResponsePipeline::release_withheld_responses() {
     send_complete_responses();
 }
 
+void ResponsePipeline::write_responses(Bytes bytes) {
+  if (!std::exchange(is_first_byte_sent_, false)) [[likely]]
+    return connection_.write_bytes(bytes);
+  liveness_.record_output();
+  if (bytes.front() != 0) return connection_.abort_connection("a response exceeds 16 MiB");
+  connection_.write_bytes(bytes.subspan(1));
+}
+
 void ResponsePipeline::send_complete_responses() {
   if (is_withholding_ && required_position_ <= base_position_ + sent_size_) [[unlikely]]
     return;
   const std::size_t complete_size =
       appends_.empty() ? responses_.size() : appends_.front().response_position - base_position_;
   if (complete_size > sent_size_) {
-    connection_.write_bytes(Bytes(responses_).subspan(sent_size_, complete_size - sent_size_));
+    write_responses(Bytes(responses_).subspan(sent_size_, complete_size - sent_size_));
   }
   sent_size_ = complete_size;
   // Compacting only when the unsent bytes are the smaller part makes its cost linear.

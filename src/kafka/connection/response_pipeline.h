@@ -3,6 +3,7 @@
 #include <boost/circular_buffer.hpp>
 
 #include "kafka/connection/batch_validator.h"
+#include "kafka/connection/client_liveness.h"
 #include "kafka/connection/session.h"
 #include "kafka/protocol/frame.h"
 #include "partition/requests.h"
@@ -28,7 +29,9 @@ class ResponsePipeline {
   bool has_ticket() const { return next_ticket_ != nullptr; }
   bool is_waiting_for_admission() const { return next_ticket_ && !next_ticket_->is_admitted(); }
   // Fails, and stores nothing, if the request does not decode.
-  Result<> dispatch_produce(const protocol::RequestFrame& frame);
+  Result<> dispatch_produce(const protocol::RequestFrame& frame) {
+    return dispatch_request(frame, false);
+  }
   // Sends part of any other response behind those of the earlier requests.
   void write_chunk(const Buffer& chunk);
 
@@ -40,6 +43,9 @@ class ResponsePipeline {
   bool is_validating() const { return validator_ != nullptr; }
   // Returns the frame of that request, which has had no effect.
   Buffer cancel_validation() { return std::exchange(validator_, nullptr)->get_frame().bytes; }
+  // The same, or it is waiting for a probe of its client.
+  bool is_holding_request() const { return is_validating() || liveness_.is_probing(); }
+  void cancel_probe() { liveness_.cancel_probe(); }
   bool is_full() const;
   // Whether there has been a Produce request, and the latest one had acks other than 0.
   bool expects_responses() const { return expects_responses_; }
@@ -71,6 +77,9 @@ class ResponsePipeline {
     std::int32_t index = 0;
   };
 
+  Result<> dispatch_request(const protocol::RequestFrame& frame, bool is_client_checked);
+  // Returns false if frame is dispatched after a probe.
+  bool check_client(const protocol::RequestFrame& frame);
   // Returns true if validator_ has its results at once. Otherwise it dispatches frame later.
   bool start_validation(const protocol::RequestFrame& frame);
   // Submits the batch, or sets result.error.
@@ -98,11 +107,13 @@ class ResponsePipeline {
                                      bool has_response);
   void close_after_refusal(protocol::KafkaError error);
   void send_complete_responses();
+  void write_responses(Bytes bytes);
   void release_withheld_responses();
 
   ServerContext& context_;
   Session& session_;
   Connection& connection_;
+  ClientLiveness liveness_{context_, connection_};
   std::unique_ptr<BatchValidator> validator_;
   // The first batch of its request takes it.
   std::unique_ptr<BulkScheduler::Ticket> next_ticket_;
@@ -122,6 +133,8 @@ class ResponsePipeline {
   // The close answers the last request, unless a batch is stored or another request follows.
   bool is_withholding_ = false;
   bool expects_responses_ = false;
+  // A probe has sent the first byte of the next response.
+  bool is_first_byte_sent_ = false;
 };
 
 }  // namespace vrlog::kafka

@@ -35,7 +35,9 @@ void SharedTails::submit_wait(GroupId group, const partition::FetchRequest& requ
   if (is_current && request.offset < tail.end_offset) {
     if (Buffer batches = read_chunks(tail, request.offset, tail.end_offset); !batches.empty()) {
       return loop_.defer_task(lifetime_.guard_callback(
-          [reply = vsr::Reply{.body = tail.reply_body, .data = std::move(batches)},
+          [reply = vsr::Reply{.body = tail.reply_body,
+                              .data = std::move(batches),
+                              .answer_time = tail.answer_time},
            on_reply = std::move(on_reply)]() mutable { on_reply(std::move(reply)); }));
     }
   }
@@ -143,6 +145,7 @@ bool SharedTails::add_chunk(TailKey key, Tail& tail, const vsr::Reply& reply) {
   tail.chunks.push_element(
       Chunk{++last_chunk_id_, start_offset, tail.end_offset, Buffer::copy_from(reply.data)});
   tail.reply_body = reply.body;
+  tail.answer_time = reply.answer_time;
   expiries_.push_element(
       ChunkExpiry{key, last_chunk_id_, size, loop_.get_monotonic_time() + kChunkLifetime});
   cached_size_ += size;

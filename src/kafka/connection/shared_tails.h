@@ -54,8 +54,9 @@ class SharedTails {
     Offset end_offset;
     LeaderEpoch leader_epoch;
     RingQueue<Chunk> chunks;
-    // That of the reply with the last chunk.
+    // Those of the reply with the last chunk.
     Buffer reply_body;
+    MonotonicTime answer_time;
     // Present while a wait is in progress.
     std::optional<MonotonicTime> wait_deadline;
     // By wait token.

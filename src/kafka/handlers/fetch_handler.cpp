@@ -26,6 +26,9 @@ constexpr std::int32_t kMaxWaitMs = 60'000;
 // Partitions wait this much longer than the client asked, so that the connection's later Fetch
 // requests can adopt the waits. It also bounds the age of a reported log start offset.
 constexpr std::uint32_t kWaitExtensionMs = 10'000;
+// A reply to an adopted wait may precede the Fetch by this much, which is the resolution of
+// vsr::Reply::answer_time for a forwarded reply.
+constexpr Duration kMaxAnswerAge = 2ms;
 // How long a partition without known offsets can delay the others before it gets an error. It
 // covers a change of primary.
 constexpr Duration kMaxOffsetsWait = 1s;
@@ -76,16 +79,22 @@ class FetchOperation final : public FetchWaits::Listener,
     waits_.set_listener(weak_from_this(), isolation_);
     for (Cursor& cursor : cursors_) {
       waits_.get_validations().record_fetch(cursor.group, cursor.client_epoch);
-      if (is_long_poll() && adopt_wait(cursor)) continue;
-      ++query_count_;
-      cursor.is_query_pending = true;
-      submit_fetch(cursor, Step::kQuery, 0);
+      if (!is_long_poll() || !adopt_wait(cursor)) start_query(cursor);
     }
     advance_operation();
   }
 
   void handle_wait_reply(std::size_t cursor_index, vsr::Reply reply) override {
-    handle_reply(cursors_[cursor_index], Step::kWait, std::move(reply));
+    Cursor& cursor = cursors_[cursor_index];
+    if (std::exchange(cursor.has_adopted_wait, false) && call_->is_active() &&
+        reply.outcome == vsr::Outcome::kCompleted &&
+        (reply.data.empty() || reply.answer_time < start_time_ - kMaxAnswerAge)) {
+      // Records can have been appended and deleted between the answer and this Fetch. A reply
+      // without records may also have been answered before its answer_time.
+      hit_probe<"kafka.adopted_wait_outdated">();
+      return start_query(cursor);
+    }
+    handle_reply(cursor, Step::kWait, std::move(reply));
   }
 
  private:
@@ -100,6 +109,7 @@ class FetchOperation final : public FetchWaits::Listener,
     FetchPartitionResponse* result = nullptr;
     std::int64_t reserved_size = 0;
     bool is_query_pending = false;
+    bool has_adopted_wait = false;
     // A size limit has left records out, so the client's throughput depends on its request rate.
     bool has_backlog = false;
     // From the partition's latest successful reply.
@@ -195,7 +205,13 @@ class FetchOperation final : public FetchWaits::Listener,
     const auto offsets = waits_.adopt_wait(cursor.group, cursor.offset, cursor.client_epoch,
                                            get_index(cursor), start_time_);
     if (offsets) set_offsets(cursor, *offsets);
-    return offsets.has_value();
+    return cursor.has_adopted_wait = offsets.has_value();
+  }
+
+  void start_query(Cursor& cursor) {
+    ++query_count_;
+    cursor.is_query_pending = true;
+    submit_fetch(cursor, Step::kQuery, 0);
   }
 
   void start_wait(const Cursor& cursor, std::int64_t max_size) {
@@ -413,7 +429,8 @@ class FetchOperation final : public FetchWaits::Listener,
     const bool is_due = should_stop_waiting_ || record_size_ >= min_size_ || age >= max_wait ||
                         !readable_cursors_.empty();
     if (is_due && query_count_ == 0) return send_response();
-    if (is_due && has_result) {
+    // A response with nothing but errors could only make the client ask again.
+    if (is_due && (has_result || query_count_ < cursors_.size())) {
       return age < query_timeout_ ? schedule_advance_after(query_timeout_ - age)
                                   : abandon_queries();
     }

@@ -14,6 +14,9 @@ constexpr std::size_t kMinLargeDataSize = std::size_t{32} << 10U;
 // Exceeds the encoded size of a message's other fields.
 constexpr std::size_t kMessageOverhead = 64;
 constexpr Duration kFlushInterval = 500us;
+// The receiver takes a frame's send time for the answer time of its replies, so the reply to a long
+// poll that has waited for longer loses its records.
+constexpr Duration kMaxAnswerDelay = 5ms;
 
 std::size_t estimate_size(const replica::RoutedRequest& routed) {
   return kMessageOverhead + routed.request.body.size();
@@ -37,12 +40,27 @@ bool has_equal_data(const vsr::Reply& reply, const Buffer& data) {
          (reply.data.data() == data.data() || to_string_view(reply.data) == to_string_view(data));
 }
 
+void discard_outdated_data(vsr::Reply& reply, const io::Clock& clock) {
+  if (reply.answer_time != MonotonicTime::max() &&
+      clock.get_monotonic_time() - reply.answer_time > kMaxAnswerDelay)
+    reply.data = {};
+}
+
 }  // namespace
 
 void ForwardingQueues::send_requests(NodeId node, std::vector<replica::RoutedRequest>& requests) {
   std::deque<replica::RoutedRequest>& queue = requests_[node];
   std::ranges::move(requests, std::back_inserter(queue));
   flush_queue(node, queue) ? discard_requests(node) : schedule_flush();
+}
+
+void ForwardingQueues::withdraw_requests(NodeId node, const replica::Withdrawal& withdrawal) {
+  const auto queue = requests_.find(node);
+  if (queue == requests_.end()) return;
+  for (replica::RoutedRequest& routed : queue->second) {
+    if (std::ranges::binary_search(withdrawal.request_ids, routed.id))
+      routed = {.id = routed.id, .group = routed.group};
+  }
 }
 
 void ForwardingQueues::send_replies(net::ConnectionId connection,
@@ -81,6 +99,7 @@ bool ForwardingQueues::flush_queue(net::ConnectionId connection, ReplyQueue& que
     if (!queued_size) return true;
     if (*queued_size >= (queue.small_replies.empty() ? kFrameSize : kMaxQueuedSize)) return false;
     std::vector<replica::RoutedReply> frame = take_frame(queue.small_replies);
+    for (replica::RoutedReply& routed : frame) discard_outdated_data(routed.reply, loop_);
     for (std::size_t size = *queued_size; size < kFrameSize && !queue.large_replies.empty();) {
       size += take_large_reply(queue.large_replies, frame);
     }
@@ -91,12 +110,15 @@ bool ForwardingQueues::flush_queue(net::ConnectionId connection, ReplyQueue& que
 
 std::size_t ForwardingQueues::take_large_reply(std::list<replica::RoutedReply>& queue,
                                                std::vector<replica::RoutedReply>& frame) const {
+  discard_outdated_data(queue.front().reply, loop_);
   const Buffer data = frame.emplace_back(std::move(queue.front())).reply.data;
   queue.pop_front();
-  if (!has_feature(peers_.format_level, Feature::kSharedReplyData)) return data.size();
+  if (data.empty() || !has_feature(peers_.format_level, Feature::kSharedReplyData))
+    return data.size();
   // The consumers at the end of one partition all get the same records.
   for (auto next = queue.begin(); next != queue.end();) {
     const auto current = next++;
+    discard_outdated_data(current->reply, loop_);
     if (!has_equal_data(current->reply, data)) continue;
     current->reply.data = {};
     current->repeats_data = true;

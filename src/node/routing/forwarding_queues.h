@@ -21,6 +21,9 @@ class ForwardingQueues {
 
   void send_requests(NodeId node, std::vector<replica::RoutedRequest>& requests);
   void send_replies(net::ConnectionId connection, std::vector<replica::RoutedReply>& replies);
+  // Replaces each of those requests that is still queued by a probe, whose answer refuses it. The
+  // IDs must be sorted.
+  void withdraw_requests(NodeId node, const replica::Withdrawal& withdrawal);
   // Must follow each disconnection of the request lane, before any request is sent again.
   void discard_requests(NodeId node) { requests_.erase(node); }
 

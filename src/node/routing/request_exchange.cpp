@@ -25,7 +25,7 @@ void RequestExchange::connect_shards(const std::vector<RequestExchange*>& exchan
   exchanges_ = exchanges;
   for (RequestExchange* target : exchanges) {
     const auto execute = [this, target](Requests& requests) {
-      target->execute_requests(requests, target->get_local_outbox(*this));
+      target->execute_requests(requests, {this}, target->get_local_outbox(*this));
     };
     shard_requests_.emplace_back(new replica::Outbox<replica::RoutedRequest>(
         loop_, [=, this](Requests& requests) { pass_messages(*target, requests, execute); }));
@@ -66,10 +66,19 @@ void RequestExchange::send_request(NodeId node, replica::RoutedRequest&& request
   outbox->add_message(std::move(request));
 }
 
+void RequestExchange::withdraw_requests(NodeId node, GroupId group, std::uint64_t id,
+                                        const replica::Withdrawal& withdrawal) {
+  forwarding_.withdraw_requests(node, withdrawal);
+  send_request(node, {.id = id,
+                      .group = group,
+                      .request = {.body = format::encode_value(withdrawal, format::kFormat1)}});
+}
+
 void RequestExchange::handle_disconnection(NodeId node) {
   if (const auto outbox = node_requests_.find(node); outbox != node_requests_.end())
     outbox->second->discard_messages();
   forwarding_.discard_requests(node);
+  peer_clocks_.erase(node);
 }
 
 std::int64_t RequestExchange::get_deadline_ms(NodeId node, Duration timeout) const {
@@ -78,11 +87,22 @@ std::int64_t RequestExchange::get_deadline_ms(NodeId node, Duration timeout) con
   return offset == clock_offsets_ms_.end() ? 0 : get_time_ms() + offset->second + (timeout / 1ms);
 }
 
+MonotonicTime RequestExchange::estimate_answer_time(const replica::RoutedReply& reply,
+                                                    MonotonicTime request_time) {
+  if (!reply.send_time_ms) return request_time;
+  return peer_clocks_[reply.sender].convert_send_time(*reply.send_time_ms, request_time,
+                                                      loop_.get_monotonic_time());
+}
+
 void RequestExchange::handle_forwarded_replies(NodeId sender, replica::ForwardedReplies forwarded) {
   if (forwarded.send_time_ms) {
     clock_offsets_ms_[sender] = *forwarded.send_time_ms - get_time_ms();
   } else {
     clock_offsets_ms_.erase(sender);
+  }
+  for (replica::RoutedReply& reply : forwarded.replies) {
+    reply.sender = sender;
+    reply.send_time_ms = forwarded.send_time_ms;
   }
   restore_repeated_data(forwarded.replies);
   handler_.handle_replies(forwarded.replies);
@@ -101,7 +121,8 @@ void RequestExchange::handle_forwarded_requests(net::ConnectionId connection,
     if (requests_by_shard[index].empty()) continue;
     RequestExchange* target = exchanges_[index];
     pass_messages(*target, requests_by_shard[index], [=, this](Requests& requests) {
-      target->execute_requests(requests, target->make_connection_outbox(*this, connection));
+      target->execute_requests(requests, {this, connection.value},
+                               target->make_connection_outbox(*this, connection));
     });
   }
 }
@@ -116,8 +137,10 @@ replica::OutboxPointer<replica::RoutedReply> RequestExchange::make_connection_ou
 }
 
 void RequestExchange::execute_requests(
-    Requests& requests, const replica::OutboxPointer<replica::RoutedReply>& reply_outbox) {
+    Requests& requests, replica::RequestSender sender,
+    const replica::OutboxPointer<replica::RoutedReply>& reply_outbox) {
   for (replica::RoutedRequest& request : requests) {
+    request.sender = sender;
     handler_.execute_request(request, {.outbox = reply_outbox, .id = request.id});
   }
 }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "node/routing/forwarding_queues.h"
+#include "node/routing/peer_clock.h"
 #include "replica/host/outbox.h"
 
 namespace vrlog::node {
@@ -30,8 +31,14 @@ class RequestExchange {
   void connect_shards(const std::vector<RequestExchange*>& exchanges);
 
   void send_request(NodeId node, replica::RoutedRequest&& request);
+  // Makes node refuse the named requests to group, unless it has admitted them. id is that of the
+  // probe which carries them.
+  void withdraw_requests(NodeId node, GroupId group, std::uint64_t id,
+                         const replica::Withdrawal& withdrawal);
   // Returns RoutedRequest::deadline_ms for a request that must reach node within timeout.
   std::int64_t get_deadline_ms(NodeId node, Duration timeout) const;
+  // Returns vsr::Reply::answer_time for a reply from another node to a request of request_time.
+  MonotonicTime estimate_answer_time(const replica::RoutedReply& reply, MonotonicTime request_time);
 
   // From now on, requests to this node go through the network, to the successor process.
   void forward_local_requests() { node_id_ = {}; }
@@ -45,6 +52,7 @@ class RequestExchange {
  private:
   std::int64_t get_time_ms() const { return loop_.get_monotonic_time().time_since_epoch() / 1ms; }
   void execute_requests(std::vector<replica::RoutedRequest>& requests,
+                        replica::RequestSender sender,
                         const replica::OutboxPointer<replica::RoutedReply>& reply_outbox);
   const replica::OutboxPointer<replica::RoutedReply>& get_local_outbox(RequestExchange& requester);
   // Returns an outbox on this shard for replies that receiver sends on its connection.
@@ -67,6 +75,7 @@ class RequestExchange {
   std::map<NodeId, replica::OutboxPointer<replica::RoutedRequest>> node_requests_;
   // By how much each node's monotonic clock was ahead when its last reply arrived.
   std::map<NodeId, std::int64_t> clock_offsets_ms_;
+  std::map<NodeId, PeerClock> peer_clocks_;
 };
 
 }  // namespace vrlog::node

@@ -18,6 +18,12 @@ constexpr Duration kMinHoldDuration = 100ms;
 constexpr std::uint32_t kImmediateProbeCount = 4;
 // That of a link with 2 Mbit/s.
 constexpr Duration kMaxByteTransferTime = 4us;
+// A request that has waited for this long is checked at this interval for a client that has left.
+constexpr Duration kClientCheckInterval = 250ms;
+
+bool has_client_left(const vsr::Requester& requester) {
+  return requester.connection != nullptr && requester.connection->has_client_left();
+}
 
 }  // namespace
 
@@ -45,8 +51,10 @@ void Route::submit_request(vsr::Request&& request, const std::optional<vsr::Arri
                            .arrival_epoch = primary_.leader_epoch};
   PendingRequest& pending = is_ordered ? ordered_.push_element(std::move(submitted))
                                        : unordered_[sequence] = std::move(submitted);
-  if (has_primary() && !has_waiting_requests_ && ordered_token_ == primary_.token &&
-      !is_stale(pending)) {
+  if (is_ordered && withdrawn_nonces_.contains(pending.request.requester.connection_nonce)) {
+    pending.is_withdrawn = true;
+  } else if (has_primary() && !has_waiting_requests_ && ordered_token_ == primary_.token &&
+             !is_stale(pending)) {
     send_request(pending, is_ordered ? IdKind::kOrdered : IdKind::kUnordered, sequence);
   } else if (!std::exchange(has_waiting_requests_, true)) {
     send_waiting_requests();
@@ -73,6 +81,8 @@ void Route::cancel_resubmissions() {
 }
 
 void Route::send_request(PendingRequest& pending, IdKind kind, std::uint32_t sequence) {
+  if (kind == IdKind::kUnordered && pending.token == replica::AdmissionToken{})
+    pending.send_time = context_.loop.get_monotonic_time();
   pending.node = primary_.node;
   pending.token = primary_.token;
   if (kind == IdKind::kOrdered) {
@@ -107,7 +117,10 @@ void Route::send_waiting_requests() {
   if (!ordered_.empty() && ordered_.front().is_resubmission_cancelled) {
     return fail_ordered_requests();
   }
-  if (std::ranges::any_of(ordered_, std::bind_front(&Route::is_stale, this))) {
+  const auto must_fail = [this](const PendingRequest& pending) {
+    return (pending.on_reply && pending.is_withdrawn) || is_stale(pending);
+  };
+  if (std::ranges::any_of(ordered_, must_fail)) {
     // No callback may run inside submit_request.
     return schedule_check({});
   }
@@ -125,7 +138,9 @@ void Route::handle_reply(replica::RoutedReply& reply) {
   if (reply.id == make_id(IdKind::kOrdered, sequence)) {
     handle_ordered_reply(sequence, reply.reply);
   } else if (reply.id == make_id(IdKind::kUnordered, sequence)) {
-    handle_unordered_reply(sequence, reply.reply);
+    handle_unordered_reply(sequence, reply);
+  } else if (reply.id == make_id(IdKind::kWithdrawal, sequence)) {
+    // Each withdrawn request gets a reply of its own.
   } else if (reply.location.token != replica::AdmissionToken{} ||
              (probed_node_ != NodeId{} && sequence == probe_sequence_)) {
     handle_location(reply.location);
@@ -142,7 +157,12 @@ void Route::handle_ordered_reply(std::uint32_t sequence, vsr::Reply& reply) {
     fail_ordered_requests();
     return;
   }
-  if (reply.outcome == Outcome::kNotExecuted) {
+  if (reply.outcome == Outcome::kNotExecuted && pending.is_withdrawn) {
+    hit_probe<"router.request_withdrawn">();
+    pending.node = {};
+    remove_answered_requests();
+    schedule_check({});
+  } else if (reply.outcome == Outcome::kNotExecuted) {
     hit_probe<"router.ordered_request_resubmitted">();
     requeue_request(pending);
     remove_answered_requests();
@@ -156,10 +176,12 @@ void Route::handle_ordered_reply(std::uint32_t sequence, vsr::Reply& reply) {
   if (ordered_in_flight_count_ == 0 || !has_primary()) send_waiting_requests();
 }
 
-void Route::handle_unordered_reply(std::uint32_t sequence, vsr::Reply& reply) {
+void Route::handle_unordered_reply(std::uint32_t sequence, replica::RoutedReply& routed) {
   const auto found = unordered_.find(sequence);
   if (found == unordered_.end()) return;
-  if (reply.outcome == Outcome::kCompleted) {
+  if (vsr::Reply& reply = routed.reply; reply.outcome == Outcome::kCompleted) {
+    if (routed.sender != NodeId{})
+      reply.answer_time = context_.exchange.estimate_answer_time(routed, found->second.send_time);
     unordered_.extract(found).mapped().on_reply(std::move(reply));
   } else if (found->second.node != NodeId{}) {
     requeue_request(found->second);
@@ -179,6 +201,8 @@ bool Route::is_stale(const PendingRequest& pending) {
   if (!pending.arrival || !pending.on_reply) return false;
   const vsr::Arrival& arrival = *pending.arrival;
   if (has_waited_during_remote_leadership(arrival)) return true;
+  // The client may be using another connection, whose requests another shard holds.
+  if (pending.deadline && has_client_left(pending.request.requester)) return true;
   const bool is_local = primary_.node == context_.options.node_id;
   // A local primary stores nothing in an epoch that has ended, so only a new one needs a check.
   if (is_local &&
@@ -225,6 +249,7 @@ void Route::fail_stale_requests() {
 
 std::size_t Route::fail_selected_requests(
     absl::FunctionRef<bool(const PendingRequest&)> is_selected) {
+  if (ordered_in_flight_count_ > 0) withdraw_requests(is_selected);
   std::set<std::uint64_t> nonces;
   std::vector<vsr::ReplyCallback> callbacks;
   for (PendingRequest& pending : ordered_) {
@@ -236,11 +261,74 @@ std::size_t Route::fail_selected_requests(
     callbacks.push_back(std::exchange(pending.on_reply, nullptr));
     pending.request.body = {};
   }
+  for (const std::uint64_t nonce : nonces) withdrawn_nonces_.erase(nonce);
   remove_answered_requests();
   context_.statistics.failed_request_count += callbacks.size();
   // After the error for kNotExecuted, librdkafka would send a batch again even with retries=0.
   for (vsr::ReplyCallback& on_reply : callbacks) on_reply({.outcome = Outcome::kUnknown});
   return callbacks.size();
+}
+
+void Route::withdraw_requests(absl::FunctionRef<bool(const PendingRequest&)> is_selected) {
+  std::set<std::uint64_t> nonces;
+  replica::Withdrawal withdrawal;
+  NodeId node;
+  for (std::uint32_t index = 0; index < ordered_.size(); ++index) {
+    PendingRequest& pending = ordered_[index];
+    const vsr::Requester& requester = pending.request.requester;
+    if (!pending.on_reply || requester.timeout == vsr::Requester::kNoTimeout) continue;
+    if (is_selected(pending)) nonces.insert(requester.connection_nonce);
+    if (!nonces.contains(requester.connection_nonce) || std::exchange(pending.is_withdrawn, true) ||
+        pending.node == NodeId{})
+      continue;
+    node = pending.node;
+    withdrawal.request_ids.push_back(make_id(IdKind::kOrdered, first_ordered_sequence_ + index));
+  }
+  withdrawn_nonces_.merge(nonces);
+  if (node == NodeId{}) return;
+  // Sequences wrap around.
+  std::ranges::sort(withdrawal.request_ids);
+  context_.exchange.withdraw_requests(node, group_, make_id(IdKind::kWithdrawal, 0), withdrawal);
+}
+
+Duration Route::get_timeout(const PendingRequest& pending) const {
+  return std::max(context_.options.request_hold_timeout, pending.request.requester.timeout);
+}
+
+void Route::withdraw_unawaited_requests(MonotonicTime now) {
+  const bool should_check_clients = now >= next_client_check_time_;
+  if (should_check_clients) next_client_check_time_ = now + kClientCheckInterval;
+  const Duration hold_timeout = context_.options.request_hold_timeout;
+  const bool is_overloaded = now < overload_end_time_;
+  withdraw_requests([&](const PendingRequest& pending) {
+    const Duration age = now - pending.start_time;
+    if (pending.is_withdrawn || age < std::min(kClientCheckInterval, hold_timeout)) return false;
+    // An overloaded primary would otherwise admit each request just before its client gives up.
+    const Duration timeout = get_timeout(pending);
+    const Duration max_age = is_overloaded ? std::max(hold_timeout, timeout / 4 * 3) : timeout;
+    if (age < max_age && !(should_check_clients && has_client_left(pending.request.requester)))
+      return false;
+    if (age >= timeout / 4 * 3) overload_end_time_ = std::max(overload_end_time_, now + age);
+    return true;
+  });
+}
+
+// An admitted request has request_hold_timeout more, so that its client need not repeat it.
+void Route::fail_withdrawn_requests(MonotonicTime now) {
+  if (std::ranges::none_of(ordered_, &PendingRequest::is_withdrawn))
+    return withdrawn_nonces_.clear();
+  fail_selected_requests([&](const PendingRequest& pending) {
+    return pending.is_withdrawn &&
+           (pending.node == NodeId{} ||
+            now - pending.start_time - context_.options.request_hold_timeout >=
+                get_timeout(pending));
+  });
+  const std::set<std::uint64_t> nonces = std::exchange(withdrawn_nonces_, {});
+  for (const PendingRequest& pending : ordered_) {
+    const std::uint64_t nonce = pending.request.requester.connection_nonce;
+    if (pending.on_reply && pending.is_withdrawn && nonces.contains(nonce))
+      withdrawn_nonces_.insert(nonce);
+  }
 }
 
 void Route::watch_candidates() {
@@ -261,6 +349,7 @@ void Route::fail_ordered_requests() {
   RingQueue<PendingRequest> failed = std::exchange(ordered_, {});
   first_ordered_sequence_ += failed.size();
   ordered_in_flight_count_ = 0;
+  withdrawn_nonces_.clear();
   for (PendingRequest& pending : failed) {
     if (!pending.on_reply) continue;
     ++context_.statistics.failed_request_count;
@@ -384,7 +473,7 @@ bool Route::check_expiry(PendingRequest& pending, MonotonicTime now) const {
   const Duration hold_timeout = context_.options.request_hold_timeout;
   if (!pending.deadline) {
     pending.deadline = now + hold_timeout;
-    pending.requester_deadline = now + std::max(hold_timeout, pending.request.requester.timeout);
+    pending.start_time = now;
   }
   const bool is_ordered = pending.request.is_ordered;
   const bool is_in_flight = pending.node != NodeId{};
@@ -411,10 +500,11 @@ void Route::check_ordered_deadlines(MonotonicTime now) {
   has_primary_answered_ = false;
   if (expired_count > 0) {
     hit_probe<"router.request_timed_out">();
+    withdraw_requests([](const PendingRequest& /*pending*/) { return true; });
     return fail_ordered_requests();
   }
-  fail_selected_requests(
-      [now](const PendingRequest& pending) { return pending.requester_deadline <= now; });
+  withdraw_unawaited_requests(now);
+  fail_withdrawn_requests(now);
   // An overloaded primary can take longer than request_hold_timeout between two completions.
   const MonotonicTime min_deadline = now + (context_.options.request_hold_timeout * 3 / 4);
   if (has_primary() && probed_node_ == NodeId{} && !ordered_.empty() &&

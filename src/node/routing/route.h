@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "base/ring_queue.h"
@@ -29,6 +30,10 @@ struct RouteContext {
 // Invariant: all ordered requests in flight carry the same token. A request is sent again only
 // after a kNotExecuted reply, and only once none is in flight, so they execute at most once and in
 // order.
+//
+// An ordered request that has reached its timeout, or whose client has left, is withdrawn together
+// with the later ones of its Requester. The primary then refuses it unless it has admitted it, so
+// it holds no request that is not counted in a sender's input budget.
 class Route {
  public:
   // The bits of a request ID that the route assigns. id_prefix supplies the higher ones.
@@ -57,7 +62,7 @@ class Route {
   void handle_disconnection(const net::Disconnection& disconnection);
 
  private:
-  enum class IdKind : std::uint8_t { kOrdered, kUnordered, kProbe };
+  enum class IdKind : std::uint8_t { kOrdered, kUnordered, kProbe, kWithdrawal };
 
   struct PendingRequest {
     vsr::Request request;
@@ -66,11 +71,15 @@ class Route {
     // Both are set by the first check of deadlines that sees the request, to keep the clock off the
     // hot path. Each answer of a serving primary postpones the deadline of an ordered request.
     std::optional<MonotonicTime> deadline;
-    MonotonicTime requester_deadline;
+    MonotonicTime start_time;
+    // When an unordered request was first sent.
+    MonotonicTime send_time;
     // NodeId{} unless the request is in flight.
     NodeId node;
     // The requests with this flag form a prefix of ordered_.
     bool is_resubmission_cancelled = false;
+    // It is not sent again, and fails unless a primary has admitted it.
+    bool is_withdrawn = false;
     replica::AdmissionToken token;
     std::optional<vsr::Arrival> arrival;
     // That of the primary that the route was using when the request arrived, or LeaderEpoch{}.
@@ -84,7 +93,7 @@ class Route {
   void send_request(PendingRequest& pending, IdKind kind, std::uint32_t sequence);
   void send_waiting_requests();
   void handle_ordered_reply(std::uint32_t sequence, vsr::Reply& reply);
-  void handle_unordered_reply(std::uint32_t sequence, vsr::Reply& reply);
+  void handle_unordered_reply(std::uint32_t sequence, replica::RoutedReply& routed);
   // Makes a request that was in flight wait for a primary again.
   void requeue_request(PendingRequest& pending);
   // Whether later requests of the same client may have reached a primary through another node.
@@ -96,6 +105,11 @@ class Route {
   // Answers kUnknown to the selected ordered requests, and to the later ones of their requesters.
   // Those in flight stay in ordered_ until their replies arrive. Returns the number of answers.
   std::size_t fail_selected_requests(absl::FunctionRef<bool(const PendingRequest&)> is_selected);
+  // Withdraws the selected ordered requests, and the later ones of their requesters.
+  void withdraw_requests(absl::FunctionRef<bool(const PendingRequest&)> is_selected);
+  void withdraw_unawaited_requests(MonotonicTime now);
+  void fail_withdrawn_requests(MonotonicTime now);
+  Duration get_timeout(const PendingRequest& pending) const;
   void watch_candidates();
   void remove_answered_requests();
   void fail_ordered_requests();
@@ -132,6 +146,11 @@ class Route {
   std::uint32_t first_ordered_sequence_ = 0;
   std::size_t ordered_in_flight_count_ = 0;
   replica::AdmissionToken ordered_token_;
+  // Of the requesters with withdrawn requests, which a new one must not overtake.
+  std::set<std::uint64_t> withdrawn_nonces_;
+  MonotonicTime next_client_check_time_;
+  // Until then, the primary's queue is known to outlast the timeouts of requests.
+  MonotonicTime overload_end_time_;
   std::map<std::uint32_t, PendingRequest> unordered_;
   std::uint32_t next_unordered_sequence_ = 0;
   bool has_waiting_requests_ = false;

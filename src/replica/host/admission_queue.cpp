@@ -1,5 +1,9 @@
 #include "replica/host/admission_queue.h"
 
+#include <absl/container/flat_hash_set.h>
+
+#include "format/decoder.h"
+
 namespace vrlog::replica {
 
 void AdmissionQueue::set_location(PrimaryLocation location) {
@@ -20,15 +24,29 @@ void AdmissionQueue::add_request(RoutedRequest& routed, ReplyAddress reply_addre
         {location_.node, location_.leader_epoch, AdmissionToken{location_.token.value + 2}});
   }
   if (routed.token == AdmissionToken{}) {
+    if (!routed.request.body.empty()) withdraw_requests(routed);
     probes_.push_back(std::move(reply_address));
     if (is_location_final()) answer_probes();
   } else if (routed.token == location_.token && type_.is_read(routed.request)) {
     reads_.push_back({std::move(routed.request), std::move(reply_address)});
   } else if (routed.token == location_.token) {
-    requests_.push_element({std::move(routed.request), std::move(reply_address)});
+    requests_.push_element({std::move(routed.request), std::move(reply_address), routed.sender});
   } else {
     reply_address.send_location({});
   }
+}
+
+void AdmissionQueue::withdraw_requests(const RoutedRequest& probe) {
+  const auto withdrawal = format::decode_value<Withdrawal>(probe.request.body, format::kFormat1);
+  if (!withdrawal) return;
+  const absl::flat_hash_set<std::uint64_t> ids(withdrawal->request_ids.begin(),
+                                               withdrawal->request_ids.end());
+  const auto removed = std::ranges::remove_if(requests_, [&](const WaitingRequest& waiting) {
+    if (waiting.sender != probe.sender || !ids.contains(waiting.reply_address.id)) return false;
+    waiting.reply_address.send_location({});
+    return true;
+  });
+  requests_.erase_end(removed.size());
 }
 
 void AdmissionQueue::answer_probes() {

@@ -14,6 +14,7 @@ class AdmissionQueue {
   struct WaitingRequest {
     vsr::Request request;
     ReplyAddress reply_address;
+    RequestSender sender;
   };
 
   AdmissionQueue(NodeId node_id, const GroupType& type) : node_id_(node_id), type_(type) {}
@@ -34,6 +35,7 @@ class AdmissionQueue {
  private:
   // False while the primary is unknown, or is this replica and has not started its view.
   bool is_location_final() const;
+  void withdraw_requests(const RoutedRequest& probe);
 
   NodeId node_id_;
   const GroupType& type_;

@@ -9,8 +9,26 @@
 namespace vrlog::replica {
 
 // Names one period in which a primary admits requests. A token that was refused once is never
-// accepted again, so a primary executes a prefix of the requests that are sent with one token.
+// accepted again, so a primary executes a prefix of the requests that are sent with one token,
+// apart from those that their sender withdraws.
 using AdmissionToken = StrongInteger<struct AdmissionTokenTag, std::uint64_t>;
+
+// Distinguishes the shards that send requests to a primary, whose request IDs can be equal.
+struct RequestSender {
+  // The sender's RequestExchange, or that which has received the request from another node.
+  const void* exchange = nullptr;
+  std::uint64_t connection_id = 0;
+
+  bool operator==(const RequestSender&) const = default;
+};
+
+// The body of a probe can name earlier requests of its sender. The primary refuses those that it
+// has not admitted. Releases up to 1.6.0 ignore the body, and execute them.
+struct Withdrawal {
+  std::vector<std::uint64_t> request_ids;
+
+  static void visit_fields(auto& self, auto& field) { field("request_ids", self.request_ids); }
+};
 
 struct RoutedRequest {
   std::uint64_t id = 0;
@@ -22,6 +40,7 @@ struct RoutedRequest {
   std::int64_t deadline_ms = 0;
   // Set by the receiver.
   bool has_expired = false;
+  RequestSender sender;
 
   static void visit_fields(auto& self, auto& field) {
     field("id", self.id);
@@ -53,6 +72,9 @@ struct RoutedReply {
   PrimaryLocation location;
   // Only in ForwardedReplies: reply.data is omitted, because it equals that of the previous reply.
   bool repeats_data = false;
+  // The receiver sets these two from a ForwardedReplies.
+  NodeId sender;
+  std::optional<std::int64_t> send_time_ms;
 
   static void visit_fields(auto& self, auto& field) {
     field("id", self.id);

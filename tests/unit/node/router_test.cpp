@@ -386,6 +386,57 @@ TEST_P(SlowPrimary, ExpiredRequestIsNotResubmitted) {
   EXPECT_THAT(cluster.executed, ElementsAre(1));
 }
 
+TEST_P(SlowPrimary, ExpiredRequestLeavesThePrimarysQueue) {
+  cluster.submit_request({}, {1, 10s});
+  cluster.submit_request({}, {2, 30s});
+  cluster.submit_request({}, {1, 30s});
+  cluster.world.run_for(11s);
+  cluster.submit_request({}, {1, 30s});
+  complete_requests();
+  EXPECT_THAT(cluster.executed, ElementsAre(1, 3));
+}
+
+TEST_P(SlowPrimary, WithdrawalSparesAnotherSendersRequestWithTheSameId) {
+  cluster.submit_request({}, {1, 10s});
+  cluster.nodes[2].router.submit_request(
+      kGroup, {.offset_count = 7, .is_ordered = true, .requester = {1, 30s}},
+      [](const vsr::Reply& /*reply*/) {});
+  cluster.world.run_for(11s);
+  complete_requests();
+  EXPECT_THAT(cluster.executed, ElementsAre(7));
+}
+
+TEST_P(SlowPrimary, AdmittedRequestCompletesAfterItsTimeout) {
+  cluster.submit_request({}, {1, 10s});
+  cluster.world.run_for(9s);
+  const auto admitted = cluster.nodes[GetParam() - 1].admission.get_requests().pop_element();
+  cluster.world.run_for(2s);
+  admitted.reply_address({});
+  complete_requests();
+  EXPECT_THAT(cluster.outcomes, ElementsAre(Outcome::kCompleted));
+}
+
+TEST_P(SlowPrimary, RequestOfAClientThatHasLeftIsNotExecuted) {
+  struct Connection : vsr::RequesterConnection {
+    bool has_client_left() override { return has_left; }
+    bool has_left = false;
+  } connection;
+  cluster.submit_request({}, {1, 30s, &connection});
+  cluster.submit_request({}, {2, 30s});
+  cluster.world.run_for(1s);
+  connection.has_left = true;
+  cluster.world.run_for(400ms);
+  complete_requests();
+  EXPECT_THAT(cluster.executed, ElementsAre(1));
+}
+
+TEST_P(SlowPrimary, RequestWithoutAResponseNeverExpires) {
+  cluster.submit_request({}, {1, vsr::Requester::kNoTimeout});
+  cluster.world.run_for(100s);
+  complete_requests();
+  EXPECT_THAT(cluster.outcomes, ElementsAre(Outcome::kCompleted));
+}
+
 INSTANTIATE_TEST_SUITE_P(Primaries, SlowPrimary, testing::Values(1, 2));
 
 TEST(Router, RequestWaitsOnlyTheHoldTimeoutForASilentPrimary) {
