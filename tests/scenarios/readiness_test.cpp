@@ -15,7 +15,8 @@ Json get_restart_blocker(FaultCluster& cluster, int node) {
 }
 
 void wait_until_ready(FaultCluster& cluster, int node) {
-  cluster.wait_until([&] { return get_restart_blocker(cluster, node) == ""; }, "readiness");
+  cluster.wait_until([&] { return get_restart_blocker(cluster, node).get<std::string>().empty(); },
+                     "readiness");
 }
 
 // Bug 2217.
