@@ -64,7 +64,9 @@ struct AppendReply {
   }
 };
 
-// The reply is an AppendReply.
+// The reply is an AppendReply. With an offset_count of 0 it only probes the ConnectionFence. The
+// status is then kInvalidRequest or a refusal, and the append_time of kUnprovenConnection is the
+// age of fence_version in microseconds, or -1 from release 1.6.0.
 struct TransactionalAppendRequest {
   static constexpr FormatVersion kFirstVersion = kTransactionVersion;
   static constexpr Operation kOperation = Operation::kTransactionalAppend;

@@ -61,6 +61,7 @@ void TransactionHandler::handle_append(const vsr::Request& request, Responder re
     return responder.send_reply(AppendReply{.status = Status::kInvalidRequest});
   if (context_.config.is_deleted)
     return responder.send_reply(AppendReply{.status = Status::kRetry});
+  if (request.offset_count == 0) return answer_probe(*append, responder);
   if (find_refusal(*append) != Status::kOk)
     return refuse_batch(*std::move(append), std::move(responder));
   const std::int64_t producer_id = BatchView(append->batch).get_producer_id();
@@ -70,12 +71,25 @@ void TransactionHandler::handle_append(const vsr::Request& request, Responder re
       producer.fence.connection_nonce != append->sender.connection_nonce) {
     change_producer(producer_id).fence.bind_sender(append->sender);
     unproposed_ids_.insert(producer_id);
+    version_times_[producer_id] = context_.loop.get_monotonic_time();
   }
   const Offset offset = appends_.get_next_offset();
   appends_.handle_append({.offset_count = request.offset_count, .body = std::move(append->batch)},
                          std::move(responder));
   if (is_first && appends_.get_next_offset() != offset)
     change_producer(producer_id).first_offset = offset;
+}
+
+void TransactionHandler::answer_probe(const TransactionalAppendRequest& request,
+                                      Responder& responder) {
+  if (find_refusal(request) != Status::kUnprovenConnection)
+    return responder.send_reply(AppendReply{.status = Status::kInvalidRequest});
+  const std::int64_t producer_id = BatchView(request.batch).get_producer_id();
+  const MonotonicTime now = context_.loop.get_monotonic_time();
+  const MonotonicTime version_time = version_times_.try_emplace(producer_id, now).first->second;
+  responder.send_reply(AppendReply{.status = Status::kUnprovenConnection,
+                                   .append_time = (now - version_time) / 1us,
+                                   .fence_version = find_producer(producer_id)->fence.version});
 }
 
 void TransactionHandler::refuse_batch(TransactionalAppendRequest request, Responder responder) {
@@ -138,6 +152,7 @@ Status TransactionHandler::execute_update(const TransactionUpdate& update) {
                        std::max(context_.loop.get_wall_time().time_since_epoch(), 0ms).count()));
     }
     producer.end_transaction(decision == Decision::kAbort);
+    version_times_[update.producer_id] = context_.loop.get_monotonic_time();
     // Applying the marker has the same effect.
     if (has_records && producer.position == update.position) return Status::kOk;
   }
@@ -158,6 +173,7 @@ std::vector<std::int64_t> TransactionHandler::expire_producers() {
         proposed_.contains(producer_id))
       continue;
     expired_ids.push_back(producer_id);
+    version_times_.erase(producer_id);
     // The empty row admits no batch until the expiry is applied.
     proposed_[producer_id].last_flush = flush_count_ + 1;
   }
@@ -212,6 +228,7 @@ void TransactionHandler::handle_request(const DescribeProducersRequest& /*reques
 void TransactionHandler::stop_leading() {
   context_.sealed_transactions.reset();
   proposed_.clear();
+  version_times_.clear();
   unproposed_ids_.clear();
   for (PendingUpdate& pending : std::exchange(updates_, {})) pending.responder.send_not_executed();
 }

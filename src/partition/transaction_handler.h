@@ -43,6 +43,7 @@ class TransactionHandler {
   ProposedProducer& change_producer(std::int64_t producer_id);
   bool is_producer_limit_reached() const;
   Status find_refusal(const TransactionalAppendRequest& request) const;
+  void answer_probe(const TransactionalAppendRequest& request, Responder& responder);
   // Answers once a majority has confirmed the state on which the refusal rests.
   void refuse_batch(TransactionalAppendRequest request, Responder responder);
   Status execute_update(const TransactionUpdate& update);
@@ -59,6 +60,8 @@ class TransactionHandler {
   std::map<std::int64_t, ProposedProducer> proposed_;
   // Those of them that the next TransactionCommand must hold.
   std::set<std::int64_t> unproposed_ids_;
+  // By producer ID: a time since which the version of its fence has not risen.
+  std::map<std::int64_t, MonotonicTime> version_times_;
   std::uint64_t flush_count_ = 0;
   LogTime next_expiry_time_;
   Lifetime lifetime_;

@@ -75,6 +75,7 @@ std::optional<MonotonicTime> ClientHints::get_close_time() const {
 void ClientHints::record_software(std::string_view name, std::string_view version) {
   negotiation_floor_ = context_->backend.get_format_floor();
   session_->software = name.empty() ? Software::kUnnamed : Software::kOther;
+  traits_ = parse_transaction_traits(name, version);
   library_ = std::ranges::count(kIndependentLibraries, name) > 0 ? Library::kIndependent
                                                                  : Library::kUnknown;
   if (name.find("rdkafka") != std::string_view::npos || name.starts_with("confluent-kafka-"))

@@ -3,6 +3,7 @@
 #include "format/features.h"
 #include "kafka/connection/java_rebootstrap.h"
 #include "kafka/connection/session.h"
+#include "kafka/connection/transaction_traits.h"
 #include "kafka/protocol/frame.h"
 
 namespace vrlog::kafka {
@@ -61,6 +62,13 @@ class ClientHints {
     return session_->software != Software::kUnknown && session_->software != Software::kUnnamed;
   }
   bool is_librdkafka() const { return library_ == Library::kLibrdkafka; }
+  TransactionTraits get_transaction_traits() const { return traits_.value_or(TransactionTraits{}); }
+  // Returns true once if a takeover has dropped the name and the release of the client's library.
+  bool take_lost_traits() {
+    if (traits_ || session_->software != Software::kOther) return false;
+    traits_.emplace();
+    return true;
+  }
   // After NOT_LEADER_OR_FOLLOWER, librdkafka sends a batch again even with retries=0, behind those
   // that it has meanwhile sent to another node. A wrapper can give it any software name.
   bool counts_every_retry() const {
@@ -151,6 +159,7 @@ class ClientHints {
   Role role_ = Role::kUnknown;
   Use use_ = Use::kNegotiation;
   Library library_ = Library::kUnknown;
+  std::optional<TransactionTraits> traits_;
   bool has_correlation_gap_ = false;
   // The last choose_single_leader has returned the result of choose_other_broker.
   bool has_named_other_broker_ = false;

@@ -5,6 +5,7 @@
 #include "base/ids.h"
 #include "kafka/protocol/errors.h"
 #include "partition/producer_state.h"
+#include "storage/segment/batch_view.h"
 
 namespace vrlog::kafka {
 
@@ -23,6 +24,11 @@ struct BatchIdentity {
   std::int32_t base_sequence = -1;
   std::int32_t record_count = 0;
 };
+
+inline BatchIdentity identify_batch(GroupId group, storage::BatchView batch) {
+  return {group, batch.get_producer_id(), batch.get_producer_epoch(), batch.get_base_sequence(),
+          batch.get_record_count()};
+}
 
 // Remembers the idempotent batches of one connection that got a retriable error, so that the
 // batches which the client sent behind them get the same error. Clients treat either success or a

@@ -20,6 +20,7 @@ constexpr std::uint32_t kMaxDuplicateSearchCount = 32;
 constexpr std::size_t kIdleAppendCapacity = 16;
 constexpr std::size_t kIdleResponseSize = 1024;
 constexpr ApiVersion kFirstRecordBatchVersion = 3;
+constexpr ApiVersion kFirstLeaderHintVersion = 10;
 
 // Sets result.error if the request or the batch in records is invalid.
 void validate_records(const ProduceRequest& request, ApiVersion version, const TopicInfo& topic,
@@ -37,17 +38,6 @@ void validate_records(const ProduceRequest& request, ApiVersion version, const T
     result.error = KafkaError(static_cast<std::int16_t>(validity.error().status));
     result.error_message = std::move(validity.error().message);
   }
-}
-
-BatchIdentity identify_batch(GroupId group, partition::BatchView batch) {
-  return {group, batch.get_producer_id(), batch.get_producer_epoch(), batch.get_base_sequence(),
-          batch.get_record_count()};
-}
-
-// What the retry of a batch has in common with it.
-Checksum identify_retry(const BatchIdentity& batch) {
-  return compute_checksum(to_bytes(fmt::format("{} {} {} {}", batch.group, batch.producer_id,
-                                               batch.producer_epoch, batch.base_sequence)));
 }
 
 // Returns the error of an append, and stores its offsets in result.
@@ -114,6 +104,10 @@ bool ResponsePipeline::admit_bulk_request(std::size_t size) {
     request = {};
     return {};
   }
+  if (request.transactional_id && !fence_check_ && !start_fence_check(frame)) [[unlikely]] {
+    request = {};
+    return {};
+  }
   release_withheld_responses();
   const std::size_t first_append_index = appends_.size();
   response.node_endpoints.clear();
@@ -142,6 +136,7 @@ bool ResponsePipeline::admit_bulk_request(std::size_t size) {
   expects_responses_ = request.acks != 0;
   if (expects_responses_) encode_response(frame, first_append_index);
   validator_.reset();
+  fence_check_.reset();
   next_ticket_.reset();
   return {};
 }
@@ -175,6 +170,37 @@ bool ResponsePipeline::admit_bulk_request(std::size_t size) {
   });
 }
 
+[[gnu::noinline]] bool ResponsePipeline::start_fence_check(const RequestFrame& frame) {
+  const ClientHints& hints = connection_.get_hints();
+  const bool is_atomic = !hints.has_software_name();
+  if (!is_atomic && !hints.get_transaction_traits().needs_leader_hint) return true;
+  fence_check_ = std::make_unique<BatchFenceCheck>(context_, session_, frame,
+                                                   context_.produce_request, is_atomic);
+  return fence_check_->start_probes([this] {
+    const Result<> result = dispatch_produce(RequestFrame(fence_check_->get_frame()));
+    CHECK(result, "{}", result.error().message);
+    connection_.update_state();
+  });
+}
+
+Buffer ResponsePipeline::cancel_validation() {
+  Buffer frame = (validator_ ? validator_->get_frame() : fence_check_->get_frame()).bytes;
+  validator_.reset();
+  fence_check_.reset();
+  return frame;
+}
+
+[[gnu::noinline]] void ResponsePipeline::apply_fence_check(ApiVersion version, GroupId group,
+                                                           ProducePartitionResponse& result) {
+  result.error = fence_check_->get_error(group);
+  if (result.error != kNotEnoughReplicas || version < kFirstLeaderHintVersion ||
+      !connection_.get_hints().get_transaction_traits().needs_leader_hint)
+    return;
+  result.current_leader = context_.add_leader_hint(group, context_.produce_response.node_endpoints,
+                                                   /*may_name_local_node=*/true);
+  if (result.current_leader) result.error = kNotLeaderOrFollower;
+}
+
 void ResponsePipeline::dispatch_batch(const RequestFrame& frame, const TopicAccess& access,
                                       Buffer records, ProducePartitionResponse& result) {
   const ProduceRequest& request = context_.produce_request;
@@ -200,13 +226,15 @@ void ResponsePipeline::dispatch_batch(const RequestFrame& frame, const TopicAcce
   if (result.error == kNoError) {
     batch = identify_batch(access.get_group(result.index), partition::BatchView(records));
     result.error = session_.refusals.admit_batch(batch);
+    if (fence_check_ && result.error == kNoError) [[unlikely]]
+      apply_fence_check(version, batch.group, result);
   }
   if (result.error == kNoError && connection_.get_hints().should_refuse_batch(
                                       batch.group, batch.producer_id >= 0 && request.acks != 0)) {
     result.error = kNotLeaderOrFollower;
   }
   if (result.error == kNoError) {
-    const bool can_follow_hint = version >= 10;
+    const bool can_follow_hint = version >= kFirstLeaderHintVersion;
     if (!connection_.is_closing() && context_.backend.should_serve(batch.group, can_follow_hint)) {
       // A slice would keep the whole request in memory, while only its own size is accounted.
       if (frame.bytes.size() > (2 * records.size()) + 512) records = Buffer::copy_from(records);
@@ -215,7 +243,7 @@ void ResponsePipeline::dispatch_batch(const RequestFrame& frame, const TopicAcce
     result.error = kNotLeaderOrFollower;
   }
   result.error = record_result(batch, result.error, request.acks != 0);
-  if (result.error == kNotLeaderOrFollower) {
+  if (result.error == kNotLeaderOrFollower && !result.current_leader) {
     result.current_leader = connection_.get_hints().add_leader_hint(
         batch.group, context_.produce_response.node_endpoints);
   }
@@ -240,11 +268,14 @@ void ResponsePipeline::dispatch_batch(const RequestFrame& frame, const TopicAcce
 [[gnu::noinline]] vsr::Request ResponsePipeline::make_transactional_request(
     const BatchIdentity& batch, Buffer records) {
   RetryProofs& proofs = session_.retry_proofs;
+  const std::uint64_t proven_version =
+      proofs.is_empty() ? 0
+                        : std::max(proofs.take_version(identify_retry(batch)),
+                                   proofs.take_version(identify_participant(
+                                       batch.group, batch.producer_id, batch.producer_epoch)));
   return partition::make_append_request(
       {.transactional_id = *context_.produce_request.transactional_id,
-       .sender = {.connection_nonce = session_.nonce,
-                  .proven_version =
-                      proofs.is_empty() ? 0 : proofs.take_version(identify_retry(batch))},
+       .sender = {.connection_nonce = session_.nonce, .proven_version = proven_version},
        .batch = std::move(records)});
 }
 
@@ -340,7 +371,8 @@ void ResponsePipeline::handle_append_reply(std::uint64_t append_number, const vs
         appends_[append_number - first_append_number_].is_lookup)
       return complete_append(append_number, kMessageTooLarge, {});
     if (result.fence_version != 0) [[unlikely]]
-      session_.retry_proofs.record_refusal(identify_retry(batch), result.fence_version);
+      session_.retry_proofs.record_refusal(identify_retry(batch), result.fence_version,
+                                           context_.loop.get_monotonic_time());
     // The search could find the original of a transactional batch in an aborted transaction.
     if (is_out_of_order && !partition::has_transactional_header(
                                appends_[append_number - first_append_number_].records))

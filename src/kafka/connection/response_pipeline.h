@@ -2,6 +2,7 @@
 
 #include <boost/circular_buffer.hpp>
 
+#include "kafka/connection/batch_fence_check.h"
 #include "kafka/connection/batch_validator.h"
 #include "kafka/connection/client_liveness.h"
 #include "kafka/connection/session.h"
@@ -39,10 +40,11 @@ class ResponsePipeline {
   bool has_pending_appends() const { return !appends_.empty(); }
   // Whether an idempotent producer may have to wait for a response before it sends another request.
   bool is_producer_window_full() const;
-  // A request is waiting for its batches to be decompressed, and no other may be dispatched.
-  bool is_validating() const { return validator_ != nullptr; }
+  // A request is waiting for its batches to be decompressed, or for its BatchFenceCheck, and no
+  // other may be dispatched.
+  bool is_validating() const { return validator_ != nullptr || fence_check_ != nullptr; }
   // Returns the frame of that request, which has had no effect.
-  Buffer cancel_validation() { return std::exchange(validator_, nullptr)->get_frame().bytes; }
+  Buffer cancel_validation();
   // The same, or it is waiting for a probe of its client.
   bool is_holding_request() const { return is_validating() || liveness_.is_probing(); }
   void cancel_probe() { liveness_.cancel_probe(); }
@@ -82,6 +84,10 @@ class ResponsePipeline {
   bool check_client(const protocol::RequestFrame& frame);
   // Returns true if validator_ has its results at once. Otherwise it dispatches frame later.
   bool start_validation(const protocol::RequestFrame& frame);
+  // The same for fence_check_.
+  bool start_fence_check(const protocol::RequestFrame& frame);
+  void apply_fence_check(protocol::ApiVersion version, GroupId group,
+                         protocol::ProducePartitionResponse& result);
   // Submits the batch, or sets result.error.
   void dispatch_batch(const protocol::RequestFrame& frame, const TopicAccess& access,
                       Buffer records, protocol::ProducePartitionResponse& result);
@@ -115,6 +121,7 @@ class ResponsePipeline {
   Connection& connection_;
   ClientLiveness liveness_{context_, connection_};
   std::unique_ptr<BatchValidator> validator_;
+  std::unique_ptr<BatchFenceCheck> fence_check_;
   // The first batch of its request takes it.
   std::unique_ptr<BulkScheduler::Ticket> next_ticket_;
   MonotonicTime light_since_ = MonotonicTime::min();

@@ -37,11 +37,12 @@ KafkaError ServerContext::check_serving(const TopicAccess& access, std::int32_t 
 }
 
 std::optional<LeaderHint> ServerContext::add_leader_hint(GroupId group,
-                                                         std::vector<Broker>& endpoints) {
+                                                         std::vector<Broker>& endpoints,
+                                                         bool may_name_local_node) {
   if (group.topic == TopicId{}) return std::nullopt;
   const PartitionInfo partition = backend.describe_partition(group);
   const std::optional<BrokerInfo> leader = backend.find_broker(partition.leader);
-  if (!leader || leader->node == options.node_id) return std::nullopt;
+  if (!leader || (leader->node == options.node_id && !may_name_local_node)) return std::nullopt;
   const Broker endpoint = to_protocol_broker(*leader);
   if (std::ranges::count(endpoints, endpoint.node_id, &Broker::node_id) == 0) {
     endpoints.push_back(endpoint);

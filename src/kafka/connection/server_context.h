@@ -103,7 +103,8 @@ class ServerContext {
   protocol::KafkaError check_serving(const TopicAccess& access, std::int32_t index);
   // If the client is to use another node for group, returns it and adds it to endpoints (KIP-951).
   std::optional<protocol::LeaderHint> add_leader_hint(GroupId group,
-                                                      std::vector<protocol::Broker>& endpoints);
+                                                      std::vector<protocol::Broker>& endpoints,
+                                                      bool may_name_local_node = false);
 
   protocol::Uuid make_topic_uuid(TopicId id) const;
   const TopicInfo* find_topic(protocol::Uuid uuid) const;

@@ -121,8 +121,10 @@ void send_producer_id(const CallPointer& call) {
 }  // namespace
 
 void handle_request(const CallPointer& call, const ApiVersionsRequest& request) {
-  call->get_connection().get_hints().record_software(request.software_name,
-                                                     request.software_version);
+  Connection& connection = call->get_connection();
+  connection.get_hints().record_software(request.software_name, request.software_version);
+  if (connection.get_hints().get_transaction_traits().awaits_api_versions)
+    connection.get_session().retry_proofs.record_handshake(call->context.loop.get_monotonic_time());
   ApiVersionsResponse response;
   const FormatVersion floor = call->context.backend.get_format_floor();
   for_each_request_type([&]<typename Request>(std::type_identity<Request>) {

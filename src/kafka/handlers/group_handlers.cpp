@@ -10,6 +10,7 @@
 #include "kafka/handlers/coordinator_client.h"
 #include "kafka/handlers/current_metadata.h"
 #include "kafka/handlers/handlers.h"
+#include "kafka/handlers/participant_proofs.h"
 #include "kafka/handlers/transaction_client.h"
 #include "kafka/protocol/utf8.h"
 
@@ -121,14 +122,16 @@ void relay_join(const CallPointer& call, const JoinQuery& query, int poll_count)
 // The first request in a cluster's life waits here until the coordinator partitions exist.
 void find_coordinator(const CallPointer& call, const FindCoordinatorRequest& request,
                       int poll_count) {
+  if (!call->is_active()) return;
   Backend& backend = call->context.backend;
   const auto locate_key = request.key_type == kGroupKeyType ? locate_group : locate_transaction;
   const auto partition = locate_key(*call, Right::kDescribe, request.key);
   FindCoordinatorResponse response{.error =
                                        partition ? kCoordinatorNotAvailable : partition.error()};
-  if (const auto leader = partition ? backend.find_broker(call->context.migration.choose_leader(
-                                          backend.describe_partition(*partition)))
-                                    : std::nullopt) {
+  if (const auto leader = partition
+                              ? backend.find_broker(choose_coordinator(
+                                    *call, *partition, request.key_type == kTransactionKeyType))
+                              : std::nullopt) {
     const Broker broker = to_protocol_broker(*leader);
     response = {.node_id = broker.node_id, .host = broker.host, .port = broker.port};
   }
@@ -406,6 +409,7 @@ void handle_request(const CallPointer& call, const TxnOffsetCommitRequest& reque
                                return locate_group(*call, Right::kRead, request.group_id);
                              });
   if (!partition) return on_response({partition.error()});
+  apply_participant_proof(*call, *partition, query);
   query_partition(*call, *partition, {}, std::move(query), std::move(on_response));
 }
 

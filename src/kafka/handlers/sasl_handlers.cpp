@@ -31,6 +31,8 @@ void send_token(Call& call, std::string_view token, SaslStage next_stage) {
     state = {.stage = next_stage,
              .user_name = state.user_name,
              .verifier_checksum = state.verifier_checksum};
+    call.get_connection().get_session().retry_proofs.record_handshake(
+        call.context.loop.get_monotonic_time());
   }
   if (is_bare) return call.send_frame(to_bytes(token), {});
   call.send_response<SaslAuthenticateRequest>({.token = Buffer::copy_from(to_bytes(token))});

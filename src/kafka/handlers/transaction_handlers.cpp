@@ -1,4 +1,5 @@
 #include "kafka/handlers/handlers.h"
+#include "kafka/handlers/participant_proofs.h"
 #include "kafka/handlers/transaction_client.h"
 
 // Every node serves every transactional ID, by forwarding. An unknown outcome is NOT_COORDINATOR,
@@ -8,7 +9,29 @@ namespace {
 
 using namespace protocol;
 
+// librdkafka sends no later one.
+constexpr ApiVersion kMaxLibrdkafkaEndVersion = 1;
+
+// sarama encodes each attempt with another order of its topics and partitions.
+template <typename Request>
+Checksum identify_sorted_request(const RequestFrame& frame, auto get_index) {
+  Request request;
+  CHECK(decode_request(frame, request));
+  std::ranges::sort(request.topics, {}, [](const auto& topic) { return std::tie(topic.name); });
+  for (auto& topic : request.topics) std::ranges::sort(topic.partitions, {}, get_index);
+  Checksum checksum(frame.api_key);
+  for (const Buffer& chunk :
+       Encoder::encode_chunks(request, frame.version, is_flexible<Request>(frame.version)))
+    checksum = compute_checksum(chunk, checksum);
+  return checksum;
+}
+
+// What the retry of a request has in common with it.
 Checksum identify_request(const RequestFrame& frame) {
+  if (frame.api_key == AddPartitionsToTxnRequest::kApi.key)
+    return identify_sorted_request<AddPartitionsToTxnRequest>(frame, std::identity{});
+  if (frame.api_key == TxnOffsetCommitRequest::kApi.key)
+    return identify_sorted_request<TxnOffsetCommitRequest>(frame, &TxnOffsetCommitPartition::index);
   return compute_checksum(Bytes(frame.bytes).subspan(frame.header_size), Checksum(frame.api_key));
 }
 
@@ -33,6 +56,15 @@ void send_init_query(const CallPointer& call, InitQuery query) {
     return call->send_response<InitProducerIdRequest>({.error = kNotCoordinator});
   query_transaction(
       call, query, [call, query](KafkaError error, const TransactionResponse& response) mutable {
+        if (response.fence_version != 0) {
+          RetryProofs& proofs = call->get_connection().get_session().retry_proofs;
+          // A producer whose handshake follows the start of the open transaction has not opened it.
+          if (!proofs.is_proven_after(response.producer.producer_id * 1us,
+                                      call->context.loop.get_monotonic_time()))
+            return call->send_response<InitProducerIdRequest>({.error = error});
+          query.sender.proven_version = proofs.take_version(identify_request(call->frame));
+          return send_init_query(call, std::move(query));
+        }
         if (error != kNeedsProducerId) {
           return call->send_response<InitProducerIdRequest>(
               {.error = error,
@@ -77,17 +109,20 @@ tl::expected<GroupId, KafkaError> locate_transaction(const Call& call, Right rig
 
 ProducerQuery make_producer_query(const Call& call, const TransactionRequest& request) {
   Session& session = call.get_connection().get_session();
+  RetryProofs& proofs = session.retry_proofs;
   return {request.transactional_id,
           {request.producer_id, request.producer_epoch},
           {.connection_nonce = session.nonce,
            .request_time = call.context.loop.get_monotonic_time().time_since_epoch() / 1ns,
-           .proven_version = session.retry_proofs.take_version(identify_request(call.frame))}};
+           .proven_version =
+               proofs.is_empty() ? 0 : proofs.take_version(identify_request(call.frame))}};
 }
 
 KafkaError record_producer_response(const Call& call, const TransactionResponse& response) {
   if (response.fence_version != 0) {
-    call.get_connection().get_session().retry_proofs.record_refusal(identify_request(call.frame),
-                                                                    response.fence_version);
+    call.get_connection().get_session().retry_proofs.record_refusal(
+        identify_request(call.frame), response.fence_version,
+        call.context.loop.get_monotonic_time());
   }
   const bool is_unknown = response.error == kProducerFenced && !knows_fenced_error(call.frame);
   return is_unknown ? kInvalidProducerEpoch : response.error;
@@ -124,15 +159,17 @@ void handle_request(const CallPointer& call, const AddPartitionsToTxnRequest& re
     }
   }
   if (has_error) query.participants.clear();
-  auto send_result = [call, has_error, response = std::move(response)](KafkaError error,
-                                                                       const auto&...) mutable {
+  auto send_result = [call, query, has_error, response = std::move(response)](
+                         KafkaError error, const auto&...) mutable {
     for (auto& topic : response.topics) {
       for (PartitionError& partition : topic.partitions) {
         if (error != kNoError) partition.error = error;
         if (has_error && partition.error == kNoError) partition.error = kOperationNotAttempted;
       }
     }
-    call->send_response<AddPartitionsToTxnRequest>(response);
+    prove_participants(call, query, error, [call, response = std::move(response)] {
+      call->send_response<AddPartitionsToTxnRequest>(response);
+    });
   };
   query_transaction(call, std::move(query), std::move(send_result));
 }
@@ -141,17 +178,31 @@ void handle_request(const CallPointer& call, const AddOffsetsToTxnRequest& reque
   AddParticipantsQuery query{make_producer_query(*call, request)};
   const auto partition = locate_group(*call, Right::kRead, request.group_id);
   if (partition) query.participants = {*partition};
-  query_transaction(call, std::move(query), [call, partition](KafkaError error, const auto&...) {
-    call->send_response<AddOffsetsToTxnRequest>(
-        {.error = error != kNoError || partition ? error : partition.error()});
+  query_transaction(call, query, [call, query, partition](KafkaError error, const auto&...) {
+    if (error == kNoError && !partition) error = partition.error();
+    prove_participants(call, query, error, [call, error] {
+      call->send_response<AddOffsetsToTxnRequest>({.error = error});
+    });
   });
 }
 
 void handle_request(const CallPointer& call, const EndTxnRequest& request) {
-  query_transaction(call, EndQuery{make_producer_query(*call, request), request.is_commit},
-                    [call](KafkaError error, const TransactionResponse& /*response*/) {
-                      call->send_response<EndTxnRequest>({.error = error});
-                    });
+  ClientHints& hints = call->get_connection().get_hints();
+  // librdkafka then connects again, and names its release.
+  if (!request.is_commit && call->frame.version <= kMaxLibrdkafkaEndVersion &&
+      hints.take_lost_traits())
+    return call->send_response<EndTxnRequest>({.error = kNotCoordinator});
+  // The next epoch excludes every late request, so no fence has to refuse the next transaction.
+  // librdkafka's abort would block on a batch that such a refusal has crossed.
+  const KafkaError result =
+      !request.is_commit && hints.get_transaction_traits().renews_epoch_after_abort
+          ? kUnknownProducerId
+          : kNoError;
+  query_transaction(
+      call, EndQuery{make_producer_query(*call, request), request.is_commit},
+      [call, result](KafkaError error, const TransactionResponse& /*response*/) {
+        call->send_response<EndTxnRequest>({.error = error != kNoError ? error : result});
+      });
 }
 
 }  // namespace vrlog::kafka

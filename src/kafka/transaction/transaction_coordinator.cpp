@@ -126,7 +126,11 @@ TransactionResponse TransactionCoordinator::start_epoch(const InitQuery& query) 
     // It may be an abandoned attempt of the producer that it would fence. The proof is for the
     // epoch, because a busy producer would outdate one for the fence's version.
     const std::uint64_t version = known->position.epoch + 1;
-    if (query.sender.proven_version != version) return {kConcurrentTransactions, version};
+    if (query.sender.proven_version != version) {
+      const MonotonicTime start_time = activate_id(query.transactional_id).start_time;
+      const Duration age = owner_.clock.get_monotonic_time() - start_time;
+      return {kConcurrentTransactions, version, {.producer_id = age / 1us}};
+    }
   }
   const bool needs_producer_id = known == nullptr || known->position.epoch >= kMaxClientEpoch;
   if (needs_producer_id && !query.new_producer_id) return {kNeedsProducerId};

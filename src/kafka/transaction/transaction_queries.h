@@ -15,7 +15,8 @@ struct TransactionResponse {
   protocol::KafkaError error;
   // Unless it is 0, the Sender::proven_version for a retry of the request.
   std::uint64_t fence_version = 0;
-  // For an InitQuery.
+  // For an InitQuery. With a fence_version, producer_id is the age of the open transaction in
+  // microseconds, or -1 from release 1.6.0.
   ProducerIdentity producer;
 
   static void visit_fields(auto& self, auto& field) {

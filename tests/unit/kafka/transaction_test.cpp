@@ -347,6 +347,7 @@ TEST_F(Transactions, PendingOffsetIsUnstableUntilALaterCommitReplacesIt) {
 }
 
 TEST_F(Transactions, AbortCostsOffsetsOneRetry) {
+  producer.call_broker(ApiVersionsRequest{"apache-kafka-java", "4.0.0"});
   ASSERT_EQ(producer.commit_offset(5), kNoError);
   ASSERT_EQ(producer.abort_transaction(), kNoError);
   ASSERT_EQ(producer.commit_offset(6), kNoError);

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "kafka/handlers/transaction_client.h"
+
+// KafkaJS and kafka-python are harmed by the refusal of a participant's fence. They await the
+// registration of a participant before they send it a request, so the response proves that request
+// if both use one connection.
+namespace vrlog::kafka {
+
+// Returns the node that FindCoordinator names for partition. For those clients it is the one that
+// also gets their requests for participants.
+NodeId choose_coordinator(const Call& call, GroupId partition, bool is_for_transaction);
+// Reads the fences of the participants of query, whose result is error, and then runs
+// send_response.
+void prove_participants(const CallPointer& call, const AddParticipantsQuery& query,
+                        protocol::KafkaError error, Task send_response);
+// Adds the proof of that response to a query for participant.
+void apply_participant_proof(const Call& call, GroupId participant, ProducerQuery& query);
+
+}  // namespace vrlog::kafka
