@@ -10,6 +10,9 @@
  *
  * With OFFSETS, the partition is a group's coordinator, and a batch is a TxnOffsetCommit, which has
  * no sequence.
+ *
+ * The node can prove a batch without a refusal, by reading the fence's version before it sends a
+ * response that the client awaits: that of the registration, or of a new connection's handshake.
  */
 #define TRANSACTION_COUNT 3
 #define MAX_ABANDON_COUNT 2
@@ -172,6 +175,7 @@ init {
       current.proven_version = 0;
       if
       :: current.kind == add -> current.kind = produce
+      :: current.kind == add -> current.kind = produce; current.proven_version = partition_fence.version
       :: current.kind == produce
       :: current.kind == produce -> current.kind = commit
       :: current.kind == produce -> current.kind = abort
@@ -192,11 +196,15 @@ init {
       current.proven_version = 0;
       if
       :: current.kind == produce -> current.kind = abort
+      :: current.kind == produce -> current.proven_version = partition_fence.version
       :: true
       fi }
   :: atomic {
       select(index : 0 .. MAX_ABANDON_COUNT - 1);
       if
+#ifdef BUG_PIPELINED_HANDSHAKE_IS_PROOF
+      :: late[index].kind == produce -> late[index].proven_version = partition_fence.version
+#endif
       :: late[index].kind != 0 -> deliver_request(late[index], false); late[index].kind = 0
       :: else
       fi;

@@ -9,7 +9,8 @@ struct TransactionTraits {
   // librdkafka from 2.0: after UNKNOWN_PRODUCER_ID for an abort, it requests the next epoch and
   // reports success.
   bool renews_epoch_after_abort = false;
-  // sarama from 1.46: it sends no other request before it has the ApiVersions response.
+  // sarama from 1.38: it sends no other request while it awaits the ApiVersions response. Its
+  // software_version can be that of the application.
   bool awaits_api_versions = false;
   // franz-go: it repeats a refused batch only after a Metadata refresh, at most every 5 s, unless
   // the refusal has a leader hint.

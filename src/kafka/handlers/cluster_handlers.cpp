@@ -123,7 +123,8 @@ void send_producer_id(const CallPointer& call) {
 void handle_request(const CallPointer& call, const ApiVersionsRequest& request) {
   Connection& connection = call->get_connection();
   connection.get_hints().record_software(request.software_name, request.software_version);
-  if (connection.get_hints().get_transaction_traits().awaits_api_versions)
+  if (connection.get_hints().get_transaction_traits().awaits_api_versions &&
+      !call->context.options.requires_authentication)
     connection.get_session().retry_proofs.record_handshake(call->context.loop.get_monotonic_time());
   ApiVersionsResponse response;
   const FormatVersion floor = call->context.backend.get_format_floor();

@@ -50,6 +50,15 @@ void query_transaction(const CallPointer& call, auto query, auto on_result) {
       });
 }
 
+// A producer whose handshake follows the start of the open transaction has not opened it.
+bool is_new_instance(const Call& call, Duration transaction_age) {
+  // sarama 1.37 has only these versions beside ApiVersions, whose response it does not await.
+  const bool may_be_pipelined = call.frame.version == 2 || call.frame.version == 3;
+  return (!may_be_pipelined || call.context.options.requires_authentication) &&
+         call.get_connection().get_session().retry_proofs.is_proven_after(
+             transaction_age, call.context.loop.get_monotonic_time());
+}
+
 void send_init_query(const CallPointer& call, InitQuery query) {
   // It would fence the producer that has retried it on another connection.
   if (!call->is_client_connected())
@@ -57,12 +66,11 @@ void send_init_query(const CallPointer& call, InitQuery query) {
   query_transaction(
       call, query, [call, query](KafkaError error, const TransactionResponse& response) mutable {
         if (response.fence_version != 0) {
-          RetryProofs& proofs = call->get_connection().get_session().retry_proofs;
-          // A producer whose handshake follows the start of the open transaction has not opened it.
-          if (!proofs.is_proven_after(response.producer.producer_id * 1us,
-                                      call->context.loop.get_monotonic_time()))
+          if (!is_new_instance(*call, response.producer.producer_id * 1us))
             return call->send_response<InitProducerIdRequest>({.error = error});
-          query.sender.proven_version = proofs.take_version(identify_request(call->frame));
+          query.sender.proven_version =
+              call->get_connection().get_session().retry_proofs.take_version(
+                  identify_request(call->frame));
           return send_init_query(call, std::move(query));
         }
         if (error != kNeedsProducerId) {

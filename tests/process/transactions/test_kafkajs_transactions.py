@@ -1,9 +1,12 @@
 """KafkaJS does not retry AddOffsetsToTxn, and has its own filter of aborted records."""
 
+import json
+
 import pytest
 
 from harness.clients.kafka_clients import Driver, build_driver
 from harness.clients.transactions import create_transactional_producer, write_transaction
+from harness.commands import wait_until
 from harness.symptoms import check_symptom
 
 # The transaction continues when the input ends.
@@ -40,6 +43,36 @@ const { Kafka } = require("kafkajs");
   } });
 })();
 """
+
+ABORTING_PROGRAM = """
+const { Kafka } = require("kafkajs");
+(async () => {
+  const producer = new Kafka({ brokers: [process.argv[1]], logLevel: 0, connectionTimeout: 20000 })
+    .producer({ transactionalId: "billing", idempotent: true, maxInFlightRequests: 1 });
+  await producer.connect();
+  for (const [values, decision] of [["x", "abort"], ["abcde", "commit"]]) {
+    const transaction = await producer.transaction();
+    await transaction.send({ topic: "events", messages: [...values].map((value) => ({ value })) });
+    await transaction[decision]();
+  }
+  await producer.disconnect();
+})();
+"""
+
+
+@pytest.mark.bug(2209)
+def test_transaction_after_abort_has_no_duplicate(start_fault_cluster, driver_build_directory,
+                                                  request):
+    build_driver("kafkajs", driver_build_directory)
+    cluster = start_fault_cluster(partition_count=4)
+    producer = Driver(["node", "-e", ABORTING_PROGRAM, cluster.bootstrap],
+                      {"NODE_PATH": str(driver_build_directory / "node_modules")})
+    request.addfinalizer(producer.kill_process)
+    assert producer.finish_process() == 0
+    wait_until(lambda: not json.loads(cluster.run_client("transaction", "list", "--json").stdout),
+               "the markers")
+    values = cluster.run_client("consume", "events").stdout.split()
+    assert sorted(value for value in values if value != "x") == list("abcde")
 
 
 @pytest.mark.parametrize("is_restarted", [

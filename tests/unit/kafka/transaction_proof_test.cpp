@@ -119,9 +119,6 @@ TEST(TransactionTraits, DependOnTheReleaseOfTheLibrary) {
   EXPECT_FALSE(renews_epoch("confluent-kafka-python", "2.0.0-rdkafka-1.9.2"));
   EXPECT_FALSE(renews_epoch("librdkafka", ""));
   EXPECT_FALSE(renews_epoch("apache-kafka-java", "4.0.0"));
-  EXPECT_TRUE(parse_transaction_traits("sarama", "v1.46.0").awaits_api_versions);
-  EXPECT_FALSE(parse_transaction_traits("sarama", "v1.45.2").awaits_api_versions);
-  EXPECT_FALSE(parse_transaction_traits("sarama", "dev").awaits_api_versions);
 }
 
 // Bug 4217.
@@ -164,15 +161,15 @@ TEST_F(TransactionProofs, RepetitionMayHaveAnotherOrderButNoOtherContent) {
 
 // Bug 4219.
 TEST_F(TransactionProofs, HandshakeDuringATransactionProvesANewInstance) {
-  const ApiVersionsRequest handshake{"sarama", "v1.60.2"};
+  const ApiVersionsRequest handshake{"sarama", "dev"};
   ProducerConnection abandoned(*this, session);
   abandoned.call_broker(handshake);
   ASSERT_EQ(producer.write_record(0, "a"), kNoError);
   world.run_for(1s);
   EXPECT_EQ(abandoned.send_once(abandoned.make_init(false)), kConcurrentTransactions);
   ProducerConnection pipelining(*this, session);
-  pipelining.call_broker(ApiVersionsRequest{"sarama", "v1.45.2"});
-  EXPECT_EQ(pipelining.send_once(pipelining.make_init(false)), kConcurrentTransactions);
+  pipelining.call_broker(handshake);
+  EXPECT_EQ(pipelining.call_broker(pipelining.make_init(false), 3).error, kConcurrentTransactions);
   successor.call_broker(handshake);
   EXPECT_EQ(successor.send_once(successor.make_init(false)), kNoError);
   EXPECT_EQ(producer.commit_transaction(), kProducerFenced);
