@@ -65,7 +65,7 @@ def test_transaction_after_abort_has_no_duplicate(start_fault_cluster, driver_bu
                                                   request):
     build_driver("kafkajs", driver_build_directory)
     cluster = start_fault_cluster(partition_count=4)
-    producer = Driver(["node", "-e", ABORTING_PROGRAM, cluster.bootstrap],
+    producer = Driver(["node", "-e", ABORTING_PROGRAM, cluster.bootstrap.split(",")[0]],
                       {"NODE_PATH": str(driver_build_directory / "node_modules")})
     request.addfinalizer(producer.kill_process)
     assert producer.finish_process() == 0
