@@ -177,7 +177,7 @@ bool ResponsePipeline::admit_bulk_request(std::size_t size) {
   fence_check_ = std::make_unique<BatchFenceCheck>(context_, session_, frame,
                                                    context_.produce_request, is_atomic);
   return fence_check_->start_probes([this] {
-    const Result<> result = dispatch_produce(RequestFrame(fence_check_->get_frame()));
+    const Result<> result = dispatch_request(RequestFrame(fence_check_->get_frame()), true);
     CHECK(result, "{}", result.error().message);
     connection_.update_state();
   });
