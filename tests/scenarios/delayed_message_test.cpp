@@ -1,5 +1,6 @@
 // Requests and replies that the network delays beyond later ones.
 #include "fault_cluster.h"
+#include "known_bug.h"
 
 namespace vrlog::control {
 namespace {
@@ -52,6 +53,27 @@ TEST(UnavailablePartition, DelaysAFetchWithoutRecordsForOneSecond) {
   const auto response = consumer.receive_response<FetchRequest>(kFetchVersion);
   EXPECT_EQ(response.topics.at(0).partitions.at(0).error, protocol::kNoError);
   EXPECT_EQ(response.topics.at(1).partitions.at(0).error, protocol::kNotLeaderOrFollower);
+}
+
+TEST(CutOffCoordinator, AcceptsNoCommitAfterAConfirmedDeletion) {
+  FaultCluster cluster;
+  const int control_primary = cluster.call_admin(1, "cluster.status").at("control_primary");
+  std::string group_id = "group";
+  int coordinator = control_primary;
+  while (coordinator == control_primary) {
+    group_id += '+';
+    cluster.retry_request(1, make_commit(0, group_id));
+    coordinator =
+        cluster.try_request(1, protocol::FindCoordinatorRequest{.key = group_id}).value().node_id;
+  }
+  cluster.wait_until_idle();
+  cluster.cut_links({control_primary}, {coordinator});
+  const auto deletion = cluster.try_request(
+      control_primary, protocol::DeleteTopicsRequest{.names = {"events"}, .timeout_ms = 30'000}, 4);
+  ASSERT_EQ(deletion.value().results.at(0).error, protocol::kNoError);
+  const auto commit = cluster.try_request(coordinator, make_commit(0, group_id));
+  const protocol::KafkaError error = kafka::get_first_partition(commit.value()).error;
+  expect_known_bug(2216, [&] { EXPECT_NE(error, protocol::kNoError); });
 }
 
 // The old connection of a producer without idempotence has a network path of its own.
