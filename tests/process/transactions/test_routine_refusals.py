@@ -1,5 +1,6 @@
 """The defence against late requests, as stock clients meet it without a fault."""
 
+import json
 import time
 
 import pytest
@@ -23,9 +24,22 @@ def test_librdkafka_aborts_with_a_batch_in_flight(start_fault_cluster):
         producer.produce("events", b"aborted", partition=0)
         time.sleep(index % 30 / 10_000)
         producer.abort_transaction(30)
-    producer.begin_transaction()
-    producer.produce("events", b"committed", partition=0)
+
+    def write_record():
+        producer.begin_transaction()
+        producer.produce("events", b"value", partition=0)
+        assert producer.flush(30) == 0
+
+    def get_epoch():
+        result = cluster.run_client("transaction", "describe", "billing", "--json")
+        return json.loads(result.stdout)["epoch"]
+
+    write_record()
+    aborted_epoch = get_epoch()
+    producer.abort_transaction(30)
+    write_record()
     producer.commit_transaction(30)
+    assert get_epoch() > aborted_epoch
 
 
 @pytest.mark.bug(4219)
