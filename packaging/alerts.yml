@@ -139,6 +139,7 @@ groups:
         expr: >
           max by (job) (vrlog_cluster_blocked_builds) > 0
           or max by (job) (vrlog_cluster_roll_paused * vrlog_cluster_permit_waiters) > 0
+          or max by (job) (vrlog_cluster_roll_paused * vrlog_cluster_roll_nodes) > 0
         for: 10m
         labels: {severity: warning}
         annotations: {summary: A roll is paused or its build failed.}

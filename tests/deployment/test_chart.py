@@ -40,6 +40,28 @@ def test_unsafe_or_misspelled_values_are_refused(values, expected_text):
         HELM, "template", CHART, *(f"--set={value}" for value in values), expected_status=1).stderr
 
 
+@pytest.mark.bug(5214)
+@pytest.mark.parametrize("key", ["drainTimeoutSeconds", "rack", "storage.size", "image.repository"])
+def test_key_without_a_value_is_refused(key):
+    result = run_command(HELM, "template", CHART, f"--set={TLS},{key}=null", expected_status=1)
+    assert key.split(".")[-1] in result.stderr
+
+
+@pytest.mark.bug(5214)
+def test_secret_name_without_a_value_means_no_tls():
+    assert (render_chart("insecure=true", "tls.secretName=null")["StatefulSet", RELEASE]
+            == render_chart("insecure=true")["StatefulSet", RELEASE])
+
+
+@pytest.mark.bug(5215)
+def test_replica_count_does_not_change_the_pod_template():
+    def render_template(replica_count):
+        manifests = render_chart(TLS, f"replicas={replica_count}")
+        return manifests["StatefulSet", RELEASE]["spec"]["template"]
+
+    assert render_template(3) == render_template(4) == render_template(7)
+
+
 def wait_until_ready(cluster, *node_ids):
     for node_id in node_ids:
         wait_until(lambda: cluster.passes_container_probe(node_id, "readinessProbe"),

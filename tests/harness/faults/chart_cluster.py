@@ -79,9 +79,12 @@ class ChartCluster(PodCluster):
         fields = {"metadata.name": f"{RELEASE}-{node_id}",
                   "metadata.labels['apps.kubernetes.io/pod-index']": str(node_id),
                   "metadata.labels['topology.kubernetes.io/zone']": f"zone-{node_id % 3}"}
-        return {"PATH": SEARCH_PATH, **{
-            item["name"]: item.get("value") or fields[item["valueFrom"]["fieldRef"]["fieldPath"]]
-            for item in container["env"]}}
+        environment = {"PATH": SEARCH_PATH}
+        for item in container["env"]:
+            environment[item["name"]] = (
+                expand_variables(item["value"], environment) if "value" in item
+                else fields[item["valueFrom"]["fieldRef"]["fieldPath"]])
+        return environment
 
     def prepare_volume(self, pod: Manifest, name: str, node_id: int) -> Path:
         """Returns the directory that holds the volume."""

@@ -45,6 +45,14 @@ def test_package_has_a_hardened_unit_and_a_manual(package, tmp_path):
     run_command(tmp_path / "usr/bin/vrlog", "version")
 
 
+@pytest.mark.bug(5217)
+def test_package_has_the_pages_that_its_configuration_names(package, tmp_path):
+    run_command("dpkg-deb", "--extract", package, tmp_path)
+    text = (SOURCE_DIRECTORY / "packaging/node.toml").read_text()
+    paths = re.findall(r"usr/share/doc/\S+\.md", text)
+    assert paths and [path for path in paths if not (tmp_path / path).exists()] == []
+
+
 def test_only_node_upgrade_changes_the_binary_that_boots(package, start_cluster, tmp_path):
     def restart_through_link():
         cluster.run_dev("kill", 1)

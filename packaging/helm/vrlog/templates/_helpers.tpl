@@ -53,13 +53,9 @@ securityContext:
   capabilities: {drop: [ALL]}
 {{- end }}
 
-{{/* What `vrlog` needs to call the admin API. Nodes 4 to 6 come first, because they know of the
-cluster after the seeds have lost their volumes. */}}
-{{- define "vrlog.adminVariables" -}}
-{{- $ids := concat (untilStep 4 (int (add1 (min .Values.replicas 6))) 1) (list 1 2 3) -}}
-- name: VRLOG_ADMIN
-  value: {{ include "vrlog.addresses" (list . 9094 $ids) }}
-{{- if .Values.tls.secretName }}
+{{/* What `vrlog` needs to call the admin API. */}}
+{{- define "vrlog.tlsVariables" -}}
+{{- if .Values.tls.secretName -}}
 - name: VRLOG_TLS_CA_FILE
   value: /etc/vrlog-tls/ca.crt
 - name: VRLOG_TLS_CERTIFICATE_FILE

@@ -1,4 +1,4 @@
-{{- $scheme := ternary "HTTPS" "HTTP" (ne .Values.tls.secretName "") }}
+{{- $scheme := ternary "HTTP" "HTTPS" (empty .Values.tls.secretName) }}
 {{- $host := printf "$(POD_NAME).%s" (include "vrlog.domain" .) }}
 apiVersion: apps/v1
 kind: StatefulSet
@@ -78,7 +78,10 @@ spec:
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
               {{- end }}
             - {name: VRLOG_WITNESS_DIRECTORY, value: /run/vrlog/witness}
-            {{- include "vrlog.adminVariables" . | nindent 12 }}
+            # It must not depend on `replicas`, whose change would then replace every pod.
+            - name: VRLOG_ADMIN
+              value: {{ $host }}:9094,{{ include "vrlog.addresses" (list . 9094 (list 1 2 3)) }}
+            {{- include "vrlog.tlsVariables" . | nindent 12 }}
           ports:
             - {name: kafka, containerPort: 9092}
             - {name: peer, containerPort: 9093}
