@@ -21,12 +21,15 @@ constexpr std::size_t kMaxGroupIdSize = 256;
 // The batches that one measurement reads for their timestamps, in all and at once.
 constexpr std::size_t kMaxProbeCount = 2 * kMaxLabelValueCount;
 constexpr std::size_t kProbeBatchSize = 32;
+// After this many consecutive markers, the timestamp of the next one stands for that of a record.
+constexpr int kMaxSkippedMarkerCount = 16;
 
 // A partition in which a group lags, and the group's position in it.
 struct Position {
   std::uint64_t lag = 0;
   GroupId partition;
   Offset offset;
+  int skipped_marker_count = 0;
 
   auto operator<=>(const Position&) const = default;
 };
@@ -233,19 +236,36 @@ void LagMeter::query_ranges(const Completion& completion) {
 // Neither does a fetch that may wait.
 void LagMeter::read_timestamps(const Completion& completion) {
   auto& positions = measurement_->unread_positions;
+  const partition::Isolation isolation =
+      measurement_->metadata->formats.floor < partition::kTransactionVersion
+          ? partition::Isolation::kUnknown
+          : partition::Isolation::kUncommitted;
   for (std::size_t count = 0; count < kProbeBatchSize && !positions.empty(); ++count) {
     const auto [index, position] = positions.back();
     positions.pop_back();
     send_fetch(
-        position.partition, {.offset = position.offset, .max_size = 1, .max_wait_ms = 1},
+        position.partition,
+        {.offset = position.offset, .max_size = 1, .max_wait_ms = 1, .isolation = isolation},
         completion,
-        [this, index = index](const partition::FetchReply& /*reply*/, const Buffer& batches) {
+        [this, index = index, position = position](const partition::FetchReply& reply,
+                                                   const Buffer& batches) mutable {
           if (!storage::starts_with_batch(batches)) return;
-          const std::int64_t timestamp = storage::BatchView(batches).get_max_timestamp();
+          const storage::BatchView batch(batches);
+          std::optional<Duration>& oldest = measurement_->lags.topics[index].age;
+          // Consumers commit the offset before a marker, which is no unread record.
+          if (batch.is_marker() && position.skipped_marker_count++ < kMaxSkippedMarkerCount) {
+            position.offset = batch.get_end_offset();
+            if (position.offset < reply.end_offset) {
+              measurement_->unread_positions.emplace_back(index, position);
+            } else {
+              oldest = oldest.value_or(Duration::zero());
+            }
+            return;
+          }
+          const std::int64_t timestamp = batch.get_max_timestamp();
           if (timestamp < 0) return;
           const std::int64_t now_ms = loop_.get_wall_time().time_since_epoch() / 1ms;
           const Duration age = std::chrono::milliseconds(now_ms - std::min(now_ms, timestamp));
-          std::optional<Duration>& oldest = measurement_->lags.topics[index].age;
           oldest = std::max(oldest.value_or(age), age);
         });
   }

@@ -5,10 +5,12 @@ import json
 import os
 import pty
 import subprocess
+import time
 
 import pytest
 
 from harness.admin_http import read_metrics, send_request
+from harness.clients.transactions import create_transactional_producer, write_transaction
 from harness.commands import SOURCE_DIRECTORY, VRLOG, run_command, wait_until
 from kafka import KafkaConsumer, OffsetAndMetadata, TopicPartition
 
@@ -101,3 +103,22 @@ def test_failed_relay_hides_no_other_node(start_cluster):
     nodes = wait_until(lambda: 6 not in (ids := list_reported_nodes(cluster)) and ids, "a survey")
     assert nodes == [node_id for node_id in cluster.node_ids if node_id != 6]
     wait_until(lambda: "Without node 6: down" in cluster.run_admin("top").stdout, "the reason")
+
+
+@pytest.mark.bug(2225)
+def test_lag_in_seconds_of_a_transactional_topic_skips_markers(start_cluster):
+    def get_lag_seconds():
+        return read_metrics(cluster.admin).get(
+            'vrlog_consumer_group_topic_lag_seconds{group="readers",topic="orders"}', -1)
+
+    cluster = start_cluster(1)
+    cluster.create_topic("orders", replica_count=1)
+    producer = create_transactional_producer(cluster.bootstrap, "billing")
+    producer.list_topics("orders", 60)
+    write_transaction(producer, "orders", ["read"])
+    cluster.run_client("group", "reset", "readers", "--create", "--topic=orders", "--to=1")
+    wait_until(lambda: get_lag_seconds() == 0, "no lag in front of the last marker")
+    producer.begin_transaction()
+    producer.produce("orders", "unread", timestamp=int(time.time() - 3600) * 1000)
+    producer.commit_transaction(60)
+    wait_until(lambda: get_lag_seconds() >= 3600, "the age of the record behind the marker")
