@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "cli/files.h"
+#include "kafka/protocol/utf8.h"
 
 namespace vrlog::cli {
 
@@ -22,8 +23,19 @@ Result<std::string> read_password_file(const std::string& path) {
 }
 
 Result<std::string> read_password(const Arguments& arguments, bool is_new) {
-  if (arguments.has_value("--password-file"))
-    return read_password_file(arguments.get_text("--password-file"));
+  if (arguments.has_value("--password-file")) {
+    const std::string path = arguments.get_text("--password-file");
+    std::string password = TRY(read_password_file(path));
+    // Clients send a password as UTF-8, and SASL/PLAIN separates its fields with NUL.
+    if (is_new &&
+        (password.find('\0') != std::string::npos || !kafka::protocol::is_valid_utf8(password))) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the first line of --password-file={:?} is not UTF-8 text; save the file "
+                        "as UTF-8",
+                        path);
+    }
+    return password;
+  }
   std::array<char, 1024> password{};
   // Without a terminal, OpenSSL would consume standard input.
   if (!std::ifstream("/dev/tty")) {

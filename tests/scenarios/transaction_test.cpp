@@ -3,6 +3,7 @@
 
 #include "fault_cluster.h"
 #include "kafka/protocol/transactions.h"
+#include "known_bug.h"
 #include "partition/record_batch.h"
 
 namespace vrlog::control {
@@ -57,7 +58,7 @@ class ReplicatedTransaction : public testing::Test {
   }
 
   void write_record(const std::string& key, const std::string& value) {
-    repeat_request(protocol::AddPartitionsToTxnRequest{producer_, {{"events", {0}}}});
+    repeat_request(make_add_partition("events"));
     const partition::Record record{.key = key, .value = value};
     const Buffer batch =
         partition::build_batch({&record, 1}, {.producer_id = producer_.producer_id,
@@ -68,6 +69,9 @@ class ReplicatedTransaction : public testing::Test {
                                             .topics = {{"events", {{0, batch}}}}});
   }
 
+  protocol::AddPartitionsToTxnRequest make_add_partition(const std::string& topic) const {
+    return {producer_, {{topic, {0}}}};
+  }
   protocol::EndTxnRequest make_end(bool is_commit) const { return {producer_, is_commit}; }
   protocol::AddOffsetsToTxnRequest make_add_offsets() const { return {producer_, "group"}; }
 
@@ -221,6 +225,21 @@ TEST_F(ReplicatedTransaction, UpdatesPassAFailedLinkBetweenTheTwoPrimaries) {
     cluster.heal_links();
     cluster.wait_until_recovered();
   }
+}
+
+TEST_F(ReplicatedTransaction, TopicAtAnOlderFormatIsRefused) {
+  cluster.create_topic("audit", {{1, 2, 3}});
+  cluster.poll_admin(1, "upgrade.revert", {{"topics", {"audit"}}, {"format_version", 7}});
+  kafka::TestConnection connection = cluster.connect_to(client_node);
+  protocol::KafkaError error;
+  for (int attempt = 0; attempt < 5; ++attempt) {
+    cluster.run_for(1s);
+    connection.send_request(make_add_partition("audit"),
+                            protocol::AddPartitionsToTxnRequest::kApi.max_version);
+    error =
+        get_error(cluster.read_response<protocol::AddPartitionsToTxnRequest>(connection).value());
+  }
+  expect_known_bug(5230, [&] { EXPECT_NE(error, protocol::kConcurrentTransactions); });
 }
 
 }  // namespace

@@ -104,6 +104,17 @@ const ServerContext::CachedUser& ServerContext::get_user(const std::string& user
   return entry->second;
 }
 
+bool ServerContext::can_list_group(const std::string& user_name, std::string_view group_id) {
+  if (has_right(user_name, Right::kDescribe, ResourceKind::kGroup, group_id)) return true;
+  const CachedUser& user = get_user(user_name);
+  const std::vector<Grant>& grants =
+      options.requires_authentication ? user.grants : user.own_grants;
+  if (!is_granted(grants, Right::kDescribe, ResourceKind::kCluster, "")) return false;
+  std::vector<Grant> group_grants{{.kind = ResourceKind::kGroup, .right = Right::kDescribe}};
+  std::ranges::copy_if(grants, std::back_inserter(group_grants), &Grant::is_denied);
+  return is_granted(group_grants, Right::kDescribe, ResourceKind::kGroup, group_id);
+}
+
 bool ServerContext::has_write_grant(const std::string& user_name) {
   return !has_access_control() ||
          std::ranges::any_of(get_user(user_name).grants, [](const Grant& grant) {

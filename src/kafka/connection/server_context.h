@@ -82,6 +82,9 @@ class ServerContext {
     return is_granted(needs_own_grant ? user.own_grants : user.grants, right, kind, resource_name);
   }
 
+  // As in Kafka, a grant of kDescribe on the cluster lists a group too. A denial overrides it.
+  bool can_list_group(const std::string& user_name, std::string_view group_id);
+
   // Whether a grant allows it to write to some topic. Denials do not count.
   bool has_write_grant(const std::string& user_name);
 

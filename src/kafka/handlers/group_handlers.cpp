@@ -455,16 +455,16 @@ void handle_request(const CallPointer& call, const ListGroupsRequest& request) {
   if (!request.types.empty() && std::ranges::none_of(request.types, is_supported))
     return call->send_response<ListGroupsRequest>({});
   const auto response = std::make_shared<PartialResponse<ListGroupsRequest>>(call);
-  query_listed_partitions(
-      call, response, ListGroupsRequest{.states = request.states},
-      [call, response](ListGroupsResponse& part) {
-        for (ListedGroup& group : part.groups) {
-          if (!call->has_right(Right::kDescribe, ResourceKind::kGroup, group.group_id)) continue;
-          group.type = kGroupType;
-          replace_invalid_utf8(group);
-          response->message.groups.push_back(std::move(group));
-        }
-      });
+  query_listed_partitions(call, response, ListGroupsRequest{.states = request.states},
+                          [call, response](ListGroupsResponse& part) {
+                            for (ListedGroup& group : part.groups) {
+                              if (!call->context.can_list_group(call->user_name, group.group_id))
+                                continue;
+                              group.type = kGroupType;
+                              replace_invalid_utf8(group);
+                              response->message.groups.push_back(std::move(group));
+                            }
+                          });
 }
 
 }  // namespace vrlog::kafka

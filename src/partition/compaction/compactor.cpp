@@ -77,8 +77,11 @@ void Compactor::review_log() {
   if (selection_) return poll_barrier();
   const LogTime now = context_.get_log_time();
   TopicConfig config = context_.config;
-  // A full disk admits no append that could reach the dirty ratio.
-  if (context_.is_disk_full()) config.compaction.value().max_lag_ms = 0;
+  // A full disk admits no append that could reach the dirty ratio, and a full list of aborted
+  // ranges no transaction.
+  if (context_.is_disk_full() ||
+      log_.transactions.aborted_ranges.size() >= kMaxAbortedRangeCount / 2)
+    config.compaction.value().max_lag_ms = 0;
   PassSchedule schedule =
       schedule_pass(log_, config, std::max(examined_end_, log_.compaction.examined_end), now);
   // The tombstones of one pass expire over its duration. A pass for the first of them would make

@@ -1,17 +1,20 @@
 """Users, their grants, and the log of administrative changes."""
 
 import base64
+import contextlib
 import hmac
 import os
 import re
 import socket
 
 import pytest
+from kafka import KafkaAdminClient
 from kafka.protocol.admin import (DeleteGroupsRequest, DeleteTopicsRequest, SaslAuthenticateRequest,
                                   SaslHandShakeRequest)
 
 from harness.commands import wait_until
 from harness.kafka_requests import read_response, write_request
+from harness.symptoms import check_symptom
 
 
 @pytest.fixture
@@ -25,6 +28,50 @@ def cluster(start_cluster, tmp_path):
 
 def list_grants(cluster):
     return cluster.query_admin("user", "list")["users"][0]["grants"]
+
+
+@pytest.mark.bug(5216)
+def test_password_file_that_is_not_utf8_is_refused(cluster, tmp_path):
+    path = tmp_path / "saved"
+    for password, encoding in [("new", "utf-16"), ("new", "utf-16-le"), ("neué", "latin-1")]:
+        path.write_bytes(f"{password}\r\n".encode(encoding))
+        assert "UTF-8" in cluster.run_admin("user", "set", "ann", "--password-file", path,
+                                            expected_status=1).stderr
+    cluster.run_client("group", "list", "--user=ann", "--password-file", tmp_path / "password")
+    path.write_bytes("neué\r\n".encode("utf-8-sig"))
+    cluster.run_admin("user", "set", "ann", "--password-file", path)
+
+
+@pytest.mark.bug(2224)
+def test_describe_on_the_cluster_lists_each_group_that_is_not_denied(cluster, tmp_path):
+    def list_groups():
+        with contextlib.closing(KafkaAdminClient(
+                bootstrap_servers=cluster.bootstrap, security_protocol="SASL_PLAINTEXT",
+                sasl_mechanism="PLAIN", sasl_plain_username="ann", sasl_plain_password="secret",
+                api_version=(2, 5))) as admin:
+            return sorted(group for group, _ in admin.list_consumer_groups())
+
+    cluster.create_topic("events", replica_count=1)
+    cluster.run_admin("user", "set", "root", "--password-file", tmp_path / "password")
+    cluster.run_admin("user", "grant", "root", "read", "--resource=cluster", "--prefix=")
+    for group in ("billing", "hidden"):
+        cluster.run_client("group", "reset", group, "--create", "--topic=events", "--to=earliest",
+                           "--user=root", "--password-file", tmp_path / "password")
+    cluster.wait_until_idle()
+    assert list_groups() == []
+    cluster.run_admin("user", "grant", "ann", "describe", "--resource=cluster", "--prefix=")
+    assert list_groups() == ["billing", "hidden"]
+    cluster.run_admin("user", "grant", "ann", "describe", "--deny", "--resource=group",
+                      "--name=hidden")
+    assert list_groups() == ["billing"]
+
+
+@pytest.mark.known_bug(5213)
+@pytest.mark.bug(5213)
+def test_command_without_a_user_names_the_option(cluster):
+    result = cluster.run_client("group", "list", "--timeout=2s", expected_status=1)
+    with check_symptom():
+        assert "--user" in result.stderr
 
 
 def test_revoking_nothing_fails_and_names_the_grants(cluster):

@@ -11,6 +11,7 @@ import pytest
 
 from harness.browser import Browser
 from harness.commands import SOURCE_DIRECTORY
+from harness.symptoms import check_symptom
 
 # The IDs have the same preferred color.
 OLD_BUILD = {"build_version": "1.3.0", "build_id": "12345678"}
@@ -213,6 +214,19 @@ def test_state_of_the_finalize_is_shown(admin, browser, changes, expected_text):
     admin.publish_status()
     browser.open_tab(admin.url)
     browser.wait_for_text("#roll", expected_text)
+
+
+@pytest.mark.known_bug(5218)
+@pytest.mark.bug(5218)
+def test_aborted_roll_is_shown(admin, browser):
+    admin.upgrade["roll"] = dict(release="1.6.1", is_roll_back=False, state="aborted", problems=[],
+                                 node_count=30, finished_node_count=4, remaining_ms=None)
+    admin.publish_status()
+    browser.open_tab(admin.url)
+    browser.wait_for_text("#roll", "30 on 1.3.0")
+    text = browser.get_text("#roll")
+    with check_symptom():
+        assert "aborted" in text
 
 
 def test_impaired_node_is_marked(admin, browser):

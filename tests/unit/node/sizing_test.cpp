@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "../../scenarios/known_bug.h"
 #include "node/config/settings.h"
 
 namespace vrlog::node {
@@ -82,6 +83,17 @@ TEST_F(Sizing, MemoryLimitLowersOnlyBuffersThatAreNotSet) {
   EXPECT_EQ(config.options.kafka.output_budget, 40 * kMebibyte);
   EXPECT_EQ(config.options.segments.write_buffer_size, 64 * kMebibyte);
   EXPECT_EQ(config.options.max_loop_count, 2);
+}
+
+TEST_F(Sizing, WalsOfAllDisksFitIntoMemory) {
+  constexpr std::size_t kDiskCount = 24;
+  for (std::size_t index = 0; index < kDiskCount; ++index)
+    config.options.data_directories.push_back(fmt::format("/disk-{}", index));
+  ASSERT_EQ(config.options.list_data_directories().size(), kDiskCount);
+  resources.memory_size = 32 * kGibibyte;
+  config.shard_count = choose_shard_count(config, resources);
+  const std::uint64_t size = config.shard_count * kDiskCount * choose_wal_size(config, resources);
+  expect_known_bug(4235, [&] { EXPECT_LE(size, resources.memory_size); });
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 // Compaction of a partition with transactional records.
+#include "../../scenarios/known_bug.h"
 #include "compaction_fixture.h"
 
 namespace vrlog::partition {
@@ -16,6 +17,10 @@ class CompactedTransaction : public CompactionTest {
   }
 
   void append_in_transaction(const std::string& text) {
+    ASSERT_EQ(try_transactional_append(text), Status::kOk);
+  }
+
+  Status try_transactional_append(const std::string& text) {
     update_transaction(true);
     const Buffer batch = make_keyed_batch({text}, {.producer_id = 7,
                                                    .producer_epoch = 0,
@@ -23,13 +28,21 @@ class CompactedTransaction : public CompactionTest {
                                                    .attributes = storage::kTransactionalBit});
     const auto call = primary.submit_request<AppendReply>(
         make_append_request(TransactionalAppendRequest{"id", {}, batch}));
-    ASSERT_EQ(primary.wait_for_reply(call).get_body().status, Status::kOk);
+    return primary.wait_for_reply(call).get_body().status;
   }
 
   void commit_transaction() { update_transaction(false, {number_++}); }
   void abort_transaction() {
     ++number_;
     update_transaction(false);
+  }
+
+  void abort_transactions(std::size_t count) {
+    primary.set_config({.retention_ms = -1});
+    for (std::size_t index = 0; index < count; ++index) {
+      append_in_transaction("a=aborted");
+      abort_transaction();
+    }
   }
 
   std::vector<AbortedRange> list_aborted_ranges() {
@@ -137,6 +150,29 @@ TEST_F(CompactedTransaction, ListsAnAbortUntilItsLastRecordIsRemoved) {
   EXPECT_THAT(list_aborted_ranges(), SizeIs(1));
   compact_log();
   EXPECT_THAT(read_log(), SizeIs(61));
+}
+
+// Bug 4214. The dirty ratio is never reached beside a compacted record.
+TEST_F(CompactedTransaction, PassStartsBeforeTheAbortedRangesReachTheirLimit) {
+  // The small buffers of the fixture would make the pass take 20 s.
+  primary.options = {.reserved_disk_size = kReservedSize};
+  primary.restart_replica();
+  primary.start_view();
+  primary.set_format(format::kSupportedVersions.max.value);
+  append_texts({"b=1", "a=1", "a=2"});
+  compact_log();
+  ASSERT_THAT(read_log(), ElementsAre("0:b=1", "2:a=2"));
+  abort_transactions(kMaxAbortedRangeCount / 2);
+  primary.set_config({.retention_ms = -1, .compaction = CompactionPolicy{.min_dirty_ratio = 1}});
+  run_for(2min);
+  // The live records, and the last marker.
+  EXPECT_EQ(read_log().size(), 3);
+}
+
+TEST_F(CompactedTransaction, AbortsBlockNoTransactionWithoutCompaction) {
+  abort_transactions(kMaxAbortedRangeCount);
+  const Status status = try_transactional_append("a=1");
+  expect_known_bug(4214, [&] { EXPECT_EQ(status, Status::kOk); });
 }
 
 }  // namespace

@@ -1,3 +1,4 @@
+#include "../../scenarios/known_bug.h"
 #include "test_replica.h"
 
 namespace vrlog::partition {
@@ -35,6 +36,19 @@ TEST_F(MinLeaderEpoch, WaitsForFormat4AndSurvivesRevert) {
   ASSERT_TRUE(primary.write_checkpoint());
   primary.restart_replica();
   EXPECT_EQ(primary.partition->find_client_epoch(), LeaderEpoch{40});
+}
+
+TEST_F(MinLeaderEpoch, SecondUndeleteOfAnIdlePartitionTruncatesNothing) {
+  primary.set_format(format::kSupportedVersions.max.value);
+  primary.run_tick(100ms);
+  primary.append_batch(make_batch(3));
+  for (const std::int32_t epoch : {140, 240}) {
+    primary.set_config({.min_leader_epoch = LeaderEpoch{epoch}});
+    primary.run_tick(100ms);
+    ASSERT_EQ(primary.partition->find_client_epoch(), LeaderEpoch{epoch});
+  }
+  const Offset end = get_epoch_end(140);
+  expect_known_bug(2231, [&] { EXPECT_EQ(end, Offset{3}); });
 }
 
 }  // namespace
