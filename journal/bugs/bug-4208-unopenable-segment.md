@@ -7,4 +7,4 @@
   The primary [hands over](../design/read-failures.md), the group is `degraded`, and the scrubber goes on to the next segment after any I/O error.
 - **Not fixed:** The member's own copy is repaired only once the file can be opened or is gone. On ext4, the lookup that fails the `open` precedes an `unlink` and a `rename` too,
   and a segment has only one possible name. Failing the disk would stop a node with one disk at every boot.
-- **Test:** `ReadFailure.OfOneFileMovesThePrimaryAndIsReported`.
+- **Tests:** `ReadFailure.OfOneFileMovesThePrimaryAndIsReported`, and the expected failure `.OfOneFileIsRepairedFromAPeer`.

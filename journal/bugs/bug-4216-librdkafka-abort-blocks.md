@@ -7,3 +7,4 @@
 - **Tests:** `TransactionProofs.LibrdkafkaContinuesInTheNextEpochAfterAnAbort`, `.LibrdkafkaIsAskedOnceToReconnectAfterATakeover`, `test_librdkafka_aborts_with_a_batch_in_flight`.
 - **Cost:** an abort includes an InitProducerId, which waits for the markers, so it also waits for a participant without a majority. A producer gets a new ID after about 32,000 aborts.
 - **Remains:** releases below 2.0, and wrappers whose software name and version do not show the library's release, keep the refusal.
+  `TransactionProofs.OldLibrdkafkaNeedsNoRetryAfterAnAbort` is its expected failure.

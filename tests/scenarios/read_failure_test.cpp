@@ -1,5 +1,6 @@
 // A primary that gets no append, and whose disk cannot serve its readers.
 #include "fault_cluster.h"
+#include "known_bug.h"
 
 namespace vrlog::control {
 namespace {
@@ -100,6 +101,14 @@ TEST_F(ReadFailure, OfOneFileMovesThePrimaryAndIsReported) {
   cluster.run_for(1min);
   EXPECT_THAT(get_status(), HasSubstr("not repaired yet"));
   EXPECT_EQ(cluster.find_replica(4).at("role"), "backup");
+}
+
+TEST_F(ReadFailure, OfOneFileIsRepairedFromAPeer) {
+  make_segments_unopenable();
+  expect_records_within(3s);
+  cluster.run_for(10min);
+  const std::string status = get_status();
+  expect_known_bug(4208, [&] { EXPECT_THAT(status, testing::Not(HasSubstr("not repaired yet"))); });
 }
 
 }  // namespace

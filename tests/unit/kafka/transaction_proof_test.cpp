@@ -1,4 +1,5 @@
 // Stock clients pass the fences against late requests without an error that harms them.
+#include "../../scenarios/known_bug.h"
 #include "kafka/connection/transaction_traits.h"
 #include "transaction_fixture.h"
 
@@ -107,6 +108,16 @@ TEST_F(TransactionProofs, LibrdkafkaIsAskedOnceToReconnectAfterATakeover) {
   run_takeover();
   EXPECT_EQ(abort_as_librdkafka(producer), kNotCoordinator);
   EXPECT_EQ(abort_as_librdkafka(producer), kNoError);
+}
+
+// The refusal of that batch is what can block the client's next abort.
+TEST_F(TransactionProofs, OldLibrdkafkaNeedsNoRetryAfterAnAbort) {
+  producer.call_broker(ApiVersionsRequest{"librdkafka", "1.9.2"});
+  ASSERT_EQ(producer.write_record(0, "first"), kNoError);
+  ASSERT_EQ(producer.abort_transaction(), kNoError);
+  ASSERT_EQ(producer.send_with_retry(producer.make_add(0)), kNoError);
+  const KafkaError error = producer.send_once(producer.make_batch(0, "second"));
+  expect_known_bug(4216, [&] { EXPECT_EQ(error, kNoError); });
 }
 
 TEST(TransactionTraits, DependOnTheReleaseOfTheLibrary) {
