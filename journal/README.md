@@ -40,6 +40,7 @@ An *independent test* is a test by a model that had not written the code.
 - [offset-reservation](design/offset-reservation.md): offsets that have no gaps and are never reused.
 - [catch-up-without-wal-reads](design/catch-up-without-wal-reads.md): where a donor reads committed entries.
 - [request-routing](design/request-routing.md): forwarding without repeating or reordering.
+- [withdrawn-requests](design/withdrawn-requests.md): appends that nobody awaits any more.
 - [idle-replicas](design/idle-replicas.md): the CPU of idle groups, and view changes under overload.
 - [iteration-budget](design/iteration-budget.md): work over all groups as background jobs.
 - [large-state](design/large-state.md): checkpoints and digests of many producers and groups without stalls.
@@ -55,6 +56,7 @@ An *independent test* is a test by a model that had not written the code.
 - [metadata-lineage](design/metadata-lineage.md): a restored control group.
 - [verified-removal](design/verified-removal.md): removing a copy only after the others are read back.
 - [reboots](design/reboots.md): reboots beside an absent member, and what each rule costs.
+- [proof-leases](design/proof-leases.md): expiring the proofs that an attestation bypasses.
 - [bug-4851-alternating-volumes](bugs/bug-4851-alternating-volumes.md): an intact volume that counted as restored.
 
 ## Storage
@@ -77,6 +79,8 @@ An *independent test* is a test by a model that had not written the code.
 - [write-once](design/write-once.md): writing large batches once, in files that become segments: built, measured and removed before 1.6.0.
 - [single-records](design/single-records.md): the cost of one record a request.
 - [log-compaction](design/log-compaction.md): compaction as a committed command.
+- [settings-barrier](design/settings-barrier.md): confirming a setting before it removes records.
+- [read-failures](design/read-failures.md): failing a disk that cannot serve reads.
 
 ## Latency, throughput and memory
 
@@ -112,12 +116,16 @@ An *independent test* is a test by a model that had not written the code.
 - [leader-epochs-of-recreated-topics](design/leader-epochs-of-recreated-topics.md): clients that follow a recreation.
 - [consumer-group-coordinator](design/consumer-group-coordinator.md): groups that survive a roll without a rebalance.
 - [transactions](design/transactions.md): the coordinator, and the defence against late requests.
+- [late-requests-without-refusals](design/late-requests-without-refusals.md): proofs that let stock clients pass those fences.
+- [transaction-numbers-after-a-loss](design/transaction-numbers-after-a-loss.md): a coordinator that resumes from older state.
 
 ## Control plane and operations
 
 - [capacity-model](design/capacity-model.md): one model of disk space for every plan.
 - [automatic-balancing](design/automatic-balancing.md): when the cluster moves replicas and primaries by itself.
 - [mirror-completeness](design/mirror-completeness.md): what the mirror's exit status and a promotion prove.
+- [mirror-true-copy](design/mirror-true-copy.md): copying compacted, transactional and truncated sources.
+- [restart-safety](design/restart-safety.md): one rule for whether a node may stop.
 - [unsafe-defaults](design/unsafe-defaults.md): inputs and defaults that lost records or widened rights.
 - [topic-state](design/topic-state.md): declared fields for the state of a topic.
 - [control-fan-out](design/control-fan-out.md): one control primary for 1,000 nodes.

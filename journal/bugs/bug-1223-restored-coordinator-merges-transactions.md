@@ -11,3 +11,8 @@
   A partition no longer reads a transactional epoch as the age of its producer ID, which would have delayed such producers by 30 s after a topic's recreation.
 - **Remains:** The commit of the transaction that was open at the failure can be acknowledged although the loss has removed that transaction. The design says what would end that, and
   `RestoredCoordinator.CommitOfALostTransactionIsRefusedOrVisible` is its expected failure.
+- **A second independent test** found two more cases, which 1.6.0 has too. Neither has a test of its own.
+  - The backup has a transaction open that was later aborted. The restored record is open, so the same producer's next transaction continues that number and commits the aborted records.
+    A primary that knew of the loss could fence every ID, which needs a stored leader epoch.
+  - If the producer ID changes after the restore, no later update reaches the old ID's row, and the lost transaction blocks readers until an operator aborts it.
+    An opening update could abort the other producer IDs of its transactional ID.
