@@ -20,6 +20,8 @@ The manual now defines [a finished copy](../../docs/operating/mirror.md#a-finish
 | A group of its own, which the copier writes before it appends beyond the stored epoch (chosen) | It also holds a divergence, which the periodic progress of a second mirror would overwrite. |
 | A truncated epoch is final | Rejected: a restored source that is refilled from its copy has the same records under new epochs. |
 
+A matching epoch was first taken for a proof, but a restored source reuses epochs ([bug 1231](../bugs/bug-1231-mirror-trusts-reused-epoch.md)). It now only explains a record that compaction removes during a session.
+
 An answer with another epoch than the requested one proves nothing. Logs omit epochs without records, a Kafka replica that copied a compacted log omits more, and an undelete raises them.
 Those cases, sources without epochs and the progress of 1.6.0 fall back to the last record and the gap behind it, and then to a comparison of the whole partition.
 

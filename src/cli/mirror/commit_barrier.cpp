@@ -5,6 +5,23 @@
 
 namespace vrlog::cli {
 
+std::set<std::string> find_changed_topics(const SourceCommits& old_commits,
+                                          const SourceCommits& new_commits) {
+  std::set<std::string> topics;
+  const auto add_unmatched_topics = [&](const SourceCommits& commits, const SourceCommits& others) {
+    for (const auto& [group, group_commits] : commits) {
+      const auto other = others.find(group);
+      for (const auto& [id, commit] : group_commits) {
+        if (other == others.end() || !other->second.contains(id) || other->second.at(id) != commit)
+          topics.insert(id.topic);
+      }
+    }
+  };
+  add_unmatched_topics(old_commits, new_commits);
+  add_unmatched_topics(new_commits, old_commits);
+  return topics;
+}
+
 std::optional<SourceCommits> CommitBarrier::admit_commits(SourceCommits commits,
                                                           OffsetMap source_ends, Duration timeout) {
   const bool has_offsets = !std::ranges::all_of(

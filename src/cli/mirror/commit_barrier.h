@@ -5,6 +5,10 @@
 
 namespace vrlog::cli {
 
+// Returns the topics for which a commit was added, changed or deleted.
+std::set<std::string> find_changed_topics(const SourceCommits& old_commits,
+                                          const SourceCommits& new_commits);
+
 // A transaction commits offsets together with records in any partitions. So commits wait here until
 // each partition's copy has reached the end that the source had after they were read.
 class CommitBarrier {

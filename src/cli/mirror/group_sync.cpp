@@ -149,6 +149,7 @@ Result<GroupCommits> GroupSynchronizer::select_commits(
     latest = TRY(context_.source_groups->fetch_commits({&group, 1}, lowered_ids)).at(group);
   GroupCommits commits;
   GroupCommits copied_offsets;
+  std::vector<PartitionId> superseded_ids;
   for (auto& [id, change] : changes) {
     change.is_first = !current.contains(id);
     const std::int64_t current_offset = change.is_first ? kNoCommitOffset : current.at(id).offset;
@@ -157,6 +158,10 @@ Result<GroupCommits> GroupSynchronizer::select_commits(
       if (latest[id] != change.source ||
           (change.is_limited && TRY(context_.target.fetch_end_offset(id)) > change.target.offset)) {
         if (context_.options.should_follow) continue;
+        if (is_copied && TRY(is_offset_reached(id, current_offset, latest[id].offset))) {
+          superseded_ids.push_back(id);
+          continue;
+        }
         return make_error(ErrorCode::kUnavailable,
                           "the offsets of group {:?} changed during the copy", group);
       }
@@ -175,8 +180,19 @@ Result<GroupCommits> GroupSynchronizer::select_commits(
          is_copied || change.is_first ? current_offset : change.target.offset},
         change.source_topic_id);
   }
+  for (const PartitionId& id : superseded_ids) changes.erase(id);
   TRY(context_.target.store_mirror_commits(copied_group, copied_offsets));
   return commits;
+}
+
+Result<bool> GroupSynchronizer::is_offset_reached(const PartitionId& id, std::int64_t target_offset,
+                                                  std::int64_t source_offset) {
+  if (source_offset < target_offset) return false;
+  if (!progress_.at(id).is_renumbered(target_offset - 1)) return true;
+  if (target_offset <= ranges_.at(id).start) return false;
+  const RecordIdentity previous =
+      TRY(context_.target.fetch_identity(id, target_offset - 1, /*is_renumbered=*/true));
+  return previous.source_offset < source_offset;
 }
 
 Result<> GroupSynchronizer::find_unchecked_groups() {

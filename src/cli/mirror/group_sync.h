@@ -36,9 +36,13 @@ class GroupSynchronizer {
   // Returns the target's offset of the first record at or after source_offset, or else its end.
   Result<std::int64_t> translate_offset(const PartitionId& id, std::int64_t source_offset);
   // Returns those of changes that may replace the group's current commits in the target, and
-  // records them as copied.
+  // records them as copied. Removes from changes those that another mirror has superseded.
   Result<GroupCommits> select_commits(const std::string& group,
                                       std::map<PartitionId, CopiedCommit>& changes);
+  // Returns whether a commit of source_offset has passed every record below target_offset, which
+  // can lie beyond ranges_.
+  Result<bool> is_offset_reached(const PartitionId& id, std::int64_t target_offset,
+                                 std::int64_t source_offset);
   // Adds the groups of the target of which a mirror, in either direction, has copied a commit.
   Result<> find_unchecked_groups();
   Result<> sync_deletions(const SourceCommits& commits);

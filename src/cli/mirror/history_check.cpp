@@ -36,11 +36,16 @@ MirrorResult<VerifiedAnchors> HistoryCheck::verify_anchors(const ProgressMap& pr
 MirrorResult<> HistoryCheck::prove_histories(const ProgressMap& progress,
                                              const std::set<PartitionId>& stored_ids,
                                              const TargetRanges& ranges, VerifiedAnchors& anchors) {
+  is_proven_ = false;
   SourceHistories histories =
       TRY(fetch_histories(context_.target, context_.source->get_cluster_id()));
   std::erase_if(histories, [&](const auto& entry) { return !stored_ids.contains(entry.first); });
   for (auto& [id, history] : histories) {
     if (!progress.at(id).has_history) history.leader_epoch.reset();
+    // An undelete has brought the copied topic back.
+    if (history.is_divergence_foreign &&
+        progress.at(id).source_topic_id == TRY(context_.source->fetch_topic_id(id.topic)))
+      history.has_diverged = false;
   }
   auto doubts = TRY(find_doubts(progress, ranges, histories, anchors));
   if (TRY(remove_foreign_epochs(doubts, histories)))
@@ -52,6 +57,7 @@ MirrorResult<> HistoryCheck::prove_histories(const ProgressMap& progress,
     const bool has_diverged = histories.contains(id) && histories.at(id).has_diverged;
     TRY(resolve_doubt(id, progress.at(id), doubt, has_diverged, anchors));
   }
+  is_proven_ = true;
   return {};
 }
 
@@ -93,6 +99,8 @@ MirrorResult<std::map<PartitionId, HistoryDoubt>> HistoryCheck::find_doubts(
   for (const auto& [id, entry] : progress) {
     tails[id].gap = find_gap(id, entry, ranges.at(id));
     if (histories.contains(id)) tails[id].leader_epoch = histories.at(id).leader_epoch;
+    tails[id].allows_absent_anchor =
+        is_proven_ && context_.tombstone_retentions_ms.contains(id.topic);
   }
   auto doubts = TRY(get_verifier())->find_doubts(tails, anchors.absent_ids);
   if (!doubts) verifier_.reset();

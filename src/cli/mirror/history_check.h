@@ -59,6 +59,8 @@ class HistoryCheck {
   std::optional<SourceVerifier> verifier_;
   EpochMap current_epochs_;
   std::map<PartitionId, ComparedCopy> compared_copies_;
+  // The last prove_histories has succeeded.
+  bool is_proven_ = false;
 };
 
 }  // namespace vrlog::cli

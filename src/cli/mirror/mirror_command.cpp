@@ -54,8 +54,10 @@ class Mirror {
  private:
   void record_divergence(const MirrorError& error) {
     if (!error.diverged_index) return;
+    const Result<std::string> topic_id = context_.source->fetch_topic_id(error.topic);
     const Result<> stored = store_divergence(context_.target, {error.topic, *error.diverged_index},
-                                             context_.source->get_cluster_id());
+                                             context_.source->get_cluster_id(),
+                                             topic_id ? std::optional(*topic_id) : std::nullopt);
     if (!stored)
       context_.status.print_notice("the divergence is not stored: " + stored.error().message);
   }
@@ -250,14 +252,17 @@ class Mirror {
     std::optional<SourceCommits> admitted;
     if (commits) {
       admitted = commit_barrier_.admit_commits(
-          std::exchange(*commits, {}), tracker.get_source_ends(),
+          *commits, tracker.get_source_ends(),
           context_.options.should_follow ? kMaxCommitWait : Duration::zero());
+      delayed_topics_ = find_changed_topics(admitted ? *admitted : copied_commits_, *commits);
     }
+    TRY(tracker.store_progress(delayed_topics_));
     if (TRY(sync_topics(tracker)) != topics) return false;
     if (!commits) return tl::unexpected(commits.error());
     are_commits_postponed_ = !admitted;
     if (!admitted) return true;
     TRY(groups_.sync_groups(topics, *admitted, tracker.get_progress()));
+    copied_commits_ = *std::move(admitted);
     context_.status.record_first_commits();
     return true;
   }
@@ -272,6 +277,10 @@ class Mirror {
   CommitBarrier commit_barrier_{context_.status};
   // The last sync_metadata has copied no commits, because the copy lacked records.
   bool are_commits_postponed_ = false;
+  // Those of the last successful sync_groups.
+  SourceCommits copied_commits_;
+  // The topics with a change of their commits that commit_barrier_ has not admitted.
+  std::set<std::string> delayed_topics_;
   // As of the start of the session.
   decltype(MirrorContext::promotion_counts) promotion_counts_;
   decltype(MirrorContext::target_topic_ids) target_topic_ids_;

@@ -117,9 +117,13 @@ MirrorResult<> RecordCopier::verify_chunks(SourceChunks& chunks) {
   std::map<PartitionId, CopyTail> tails;
   for (const auto& [id, chunk] : chunks) {
     const CopyPosition& position = positions_.at(id);
-    if (position.history.leader_epoch ? std::ranges::binary_search(outdated_ids, id)
-                                      : chunk.end_offset > position.source_offset)
-      tails[id] = {{position.gap_start, position.source_offset}, position.history.leader_epoch};
+    if (chunk.end_offset <= position.source_offset) continue;
+    if (std::ranges::binary_search(outdated_ids, id) || absent_ids.contains(id) ||
+        position.gap_start < position.source_offset) {
+      tails[id] = {.gap = {position.gap_start, position.source_offset},
+                   .leader_epoch = position.history.leader_epoch,
+                   .allows_absent_anchor = position.can_compact};
+    }
   }
   if (const auto doubts = TRY(verifier_.find_doubts(tails, absent_ids)); !doubts.empty()) {
     const std::string& topic = doubts.begin()->first.topic;

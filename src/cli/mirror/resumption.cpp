@@ -99,7 +99,7 @@ MirrorResult<CopyPositions> ProgressTracker::find_copy_positions(const TopicSize
   }
   TRY(store_histories(context_.target, histories));
   // A skip can take several batches, so its destination is stored first.
-  TRY(store_progress());
+  TRY(store_progress(/*delayed_topics=*/{}));
   TRY(skip_to_source_starts(context_.target, topics, target_ends));
   return positions;
 }
@@ -143,7 +143,6 @@ MirrorResult<> ProgressTracker::update_progress(const TopicSizes& topics) {
     progress.lag = measure_lag(id, position, previous_ends.at(id));
     if (!TRY(tombstones_.check_partition(id, progress))) progress.lag.is_source_growing = true;
   }
-  TRY(store_progress());
   return {};
 }
 
@@ -438,10 +437,11 @@ node::MirrorLag ProgressTracker::measure_lag(const PartitionId& id, std::int64_t
   return lag;
 }
 
-Result<> ProgressTracker::store_progress() {
+Result<> ProgressTracker::store_progress(const std::set<std::string>& delayed_topics) {
   for (const auto& [topic, keys] : context_.keys_within_source_retention)
     followed_retention_keys_[topic].insert(keys.begin(), keys.end());
   for (auto& [id, progress] : progress_) {
+    progress.lag.is_source_growing |= delayed_topics.contains(id.topic);
     progress.followed_retention_keys = followed_retention_keys_.at(id.topic);
     progress.was_compacted |= context_.compacted_topics.contains(id.topic);
   }

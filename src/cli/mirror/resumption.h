@@ -43,6 +43,8 @@ class ProgressTracker {
   MirrorResult<CopyPositions> find_copy_positions(const TopicSizes& topics);
   // Repeats the proof, for all or some topics of the last call. Copiers may be running.
   MirrorResult<> update_progress(const TopicSizes& topics);
+  // Follows update_progress. delayed_topics lack commits, so their lag permits no promotion.
+  Result<> store_progress(const std::set<std::string>& delayed_topics);
   const ProgressMap& get_progress() const { return progress_; }
   const OffsetMap& get_source_starts() const { return source_starts_; }
   const OffsetMap& get_source_ends() const { return source_ends_; }
@@ -75,7 +77,6 @@ class ProgressTracker {
   // The target has the records of the source below position.
   node::MirrorLag measure_lag(const PartitionId& id, std::int64_t position,
                               std::int64_t previous_source_end) const;
-  Result<> store_progress();
 
   MirrorContext& context_;
   HistoryCheck history_{context_};

@@ -14,6 +14,8 @@ struct SourceHistory {
   std::optional<std::int32_t> leader_epoch;
   // A mirror has seen the source differ from the copy. Compaction can remove that evidence.
   bool has_diverged = false;
+  // All of that evidence came from topics with other IDs than the copied one.
+  bool is_divergence_foreign = false;
 };
 
 using SourceHistories = std::map<PartitionId, SourceHistory>;
@@ -21,8 +23,10 @@ using SourceHistories = std::map<PartitionId, SourceHistory>;
 // Returns the histories that name cluster_id.
 Result<SourceHistories> fetch_histories(TargetCluster& target, const std::string& cluster_id);
 Result<> store_histories(TargetCluster& target, const SourceHistories& histories);
-// Does nothing if the partition is the copy of another cluster than cluster_id.
+// Does nothing if the partition is the copy of another cluster than cluster_id. topic_id is that of
+// the source's current topic, if it is known.
 Result<> store_divergence(TargetCluster& target, const PartitionId& id,
-                          const std::string& cluster_id);
+                          const std::string& cluster_id,
+                          const std::optional<std::string>& topic_id);
 
 }  // namespace vrlog::cli

@@ -81,13 +81,12 @@ MirrorResult<std::map<PartitionId, HistoryDoubt>> SourceVerifier::find_doubts(
     const auto end = ends.find(id);
     // An undelete can give a log's records a higher epoch.
     const bool has_end = end != ends.end() && end->second.leader_epoch <= tail.leader_epoch;
+    // A lower epoch proves nothing. A log omits an epoch without records, but so does one that has
+    // an older leader's unreplicated records in its place.
+    const bool has_same_epoch = has_end && end->second.leader_epoch == tail.leader_epoch;
     if (has_end && end->second.end_offset < tail.gap.end) {
       doubts[id] = {end->second.end_offset};
-    } else if (has_end && end->second.leader_epoch == tail.leader_epoch) {
-      // A lower epoch proves nothing. A log omits an epoch without records, but so does one that
-      // has an older leader's unreplicated records in its place.
-      continue;
-    } else if (absent_ids.contains(id)) {
+    } else if (absent_ids.contains(id) && !(has_same_epoch && tail.allows_absent_anchor)) {
       doubts[id] = {};
     } else if (tail.gap.start < tail.gap.end) {
       gaps[id] = tail.gap;

@@ -35,6 +35,9 @@ struct CopyTail {
   PartitionRange gap;
   // That of the SourceHistory.
   std::optional<std::int32_t> leader_epoch;
+  // The source compacts, and this session has proven its history. A restored source can reuse
+  // leader_epoch, so that alone does not explain an absent last record.
+  bool allows_absent_anchor = false;
 };
 
 // The source may not continue a copy.
@@ -53,8 +56,7 @@ class SourceVerifier {
   // error.
   MirrorResult<VerifiedAnchors> verify_records(Anchors expected);
   // Follows the verify_records of the copies' last records. The source continues a copy if its
-  // leader epoch reaches the copy's end. Where the epochs show nothing, it must have that record,
-  // and none in the gap.
+  // leader epoch does not end below the copy's end, and it has that record and none in the gap.
   MirrorResult<std::map<PartitionId, HistoryDoubt>> find_doubts(
       const std::map<PartitionId, CopyTail>& tails, const std::set<PartitionId>& absent_ids);
   SourceLog& get_log() { return log_; }

@@ -6,6 +6,7 @@ from harness.commands import wait_until
 from harness.mirroring import (TOPIC, Follower, append_keys, get_refusal, read_records, read_table,
                                replace_handler, run_interrupted_mirror, run_mirror, write_keys)
 from harness.mock_kafka import MockLog
+from harness.symptoms import check_symptom
 
 COMPACTED = {"cleanup.policy": "compact", "max.compaction.lag.ms": 1}
 
@@ -128,3 +129,17 @@ def test_following_mirror_fails_only_for_a_tombstone_that_it_has_missed(kafka, l
         log.remove_batch(1)
         append_compacted_keys("deleted:", "added:1")
         assert "has missed a tombstone" in follower.wait_for_exit(1)
+
+
+@pytest.mark.known_bug(2233)
+def test_missed_tombstone_of_a_record_below_the_start_of_the_source(kafka, log, target):
+    kafka.settings = {"cleanup.policy": "compact,delete", "delete.retention.ms": "1"}
+    append_keys(log, "deleted:1", "kept:1")
+    run_mirror(kafka, target)
+    append_keys(log, "deleted:", "added:1")
+    log.remove_batch(2)
+    log.start_offset = 1
+    status = run_mirror(kafka, target, expected_status=None).returncode
+    table = read_table(target)
+    with check_symptom():
+        assert status == 1 or "deleted" not in table

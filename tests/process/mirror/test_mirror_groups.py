@@ -1,6 +1,7 @@
 """A mirror exits with status 0 only if it has copied the offsets of every group."""
 
 import functools
+import itertools
 import threading
 import time
 
@@ -221,3 +222,41 @@ def test_run_copies_the_records_that_precede_its_commits(kafka, target):
     run_mirror(kafka, target, "--topic=output")
     assert read_commits(target, "billing")[0] == 3
     assert target.consume_lines("output") == ["result"]
+
+
+@pytest.mark.bug(1232)
+def test_promotion_waits_for_delayed_commits_of_its_topic(source, target):
+    for topic in (TOPIC, "output", "unread"):
+        source.create_topic(topic, 1, 1)
+    source.produce_lines(TOPIC, ["a", "b"])
+    with Follower(source, target, "--topic=output", "--topic=unread") as follower:
+        follower.wait_for_report(lambda report: report["lag"] == 0)
+        producer = create_transactional_producer(source.bootstrap, "stalled")
+        write_transaction(producer, "output", ["open"], is_committed=None)
+        commit_offsets(source, "billing", {0: 2})
+        target.run_admin("topic", "promote", "unread")
+        result = target.run_admin("topic", "promote", TOPIC, "--timeout=4s", expected_status=1)
+        assert "commits waited" in result.stderr
+        producer.commit_transaction(60)
+        target.run_admin("topic", "promote", TOPIC)
+        assert read_commits(target, "billing") == {0: 2}
+
+
+@pytest.mark.bug(4242)
+@pytest.mark.parametrize("options", [[], ["--renumber"]])
+def test_run_accepts_a_later_commit_that_another_mirror_has_copied(kafka, target, options):
+    """Each session reads a commit that is older than the target's and the source's next one."""
+    kafka.topics[TOPIC] = [log := MockLog()]
+    log.append_values([b"a", b"b", b"c", b"d"])
+    kafka.commits = {"billing": {0: 3}}
+    run_mirror(kafka, target, *options)
+    offsets = itertools.cycle([2, 4])
+
+    def fetch_commits(request):
+        if request.consumer_group == "billing":
+            kafka.commits["billing"][0] = next(offsets)
+        return kafka.fetch_commits(request)
+
+    replace_handler(kafka, kafka.fetch_commits, fetch_commits)
+    run_mirror(kafka, target, "--timeout=5s", *options)
+    assert read_commits(target, "billing") == {0: 3}

@@ -1,13 +1,16 @@
 """A mirror never takes a truncated source for the log that it has copied."""
 
+import json
 import shutil
 
 import pytest
+from kafka import TopicPartition
 
 from harness.clients.transactions import create_transactional_producer, write_transaction
 from harness.commands import wait_until
-from harness.mirroring import (TOPIC, Follower, append_keys, get_refusal, read_records, read_table,
-                               read_values, run_interrupted_mirror, run_mirror, write_keys)
+from harness.mirroring import (TOPIC, Follower, append_keys, get_refusal, open_consumer,
+                               read_records, read_table, read_values, run_interrupted_mirror,
+                               run_mirror, write_keys)
 from harness.mock_kafka import MockLog
 
 COMPACTED = {"cleanup.policy": "compact", "max.compaction.lag.ms": 1}
@@ -30,6 +33,16 @@ def restore_source(source, directory):
         return source.run_client("consume", TOPIC, "--timeout=2s", expected_status=None).stdout
 
     wait_until(confirm_restore, "the restored source")
+
+
+def store_current_epoch(source, target):
+    """Makes the restored source's epoch the stored one, as if the source had reused that."""
+    partition = TopicPartition(TOPIC, 0)
+    with open_consumer(target, group_id="vrlog-mirror.commits.history") as consumer:
+        commit = consumer.committed(partition, metadata=True)
+        history = json.loads(commit.metadata)
+        history["leader_epoch"] = source.list_partitions(TOPIC)[0]["leader_epoch"]
+        consumer.commit({partition: commit._replace(metadata=json.dumps(history))})
 
 
 def replace_tail(log, end_offset, *lines):
@@ -171,3 +184,52 @@ def test_undeleted_source_with_new_epochs_is_no_divergence(source, target):
     source.run_admin("topic", "undelete", f"@deleted:{TOPIC}:{topic_id}")
     run_mirror(source, target)
     assert read_table(target) == {"static": "1", "position": "2"}
+
+
+@pytest.mark.bug(1231)
+@pytest.mark.parametrize("policy", ["delete", "compact"])
+@pytest.mark.parametrize("is_committed", [True, False], ids=["absent_record", "filled_gap"])
+def test_reused_epoch_hides_no_restore(source, target, tmp_path, policy, is_committed):
+    def write_key(key, is_committed):
+        producer = create_transactional_producer(source.bootstrap, key)
+        producer.begin_transaction()
+        producer.produce(TOPIC, "1", key=key)
+        assert producer.flush(60) == 0
+        (producer.commit_transaction if is_committed else producer.abort_transaction)(60)
+
+    source.create_topic(TOPIC, 1, 1, {"cleanup.policy": policy})
+    write_keys(source, "old:1")
+    back_up_source(source, tmp_path)
+    write_key("lost", is_committed)
+    run_mirror(source, target)
+    expected = read_records(target)
+    restore_source(source, tmp_path)
+    write_key("new", not is_committed)
+    write_keys(source, "later:1", "later:2")
+    store_current_epoch(source, target)
+    # In a compacted topic, a lost key looks like a deleted one.
+    is_key_lost = is_committed and policy == "compact"
+    assert ("or has lost it" if is_key_lost else "has diverged") in get_refusal(source, target)
+    assert read_records(target) == expected
+
+
+@pytest.mark.bug(2232)
+@pytest.mark.parametrize("has_original_diverged", [False, True])
+def test_divergence_of_a_recreated_topic_ends_with_an_undelete(kafka, target,
+                                                               has_original_diverged):
+    kafka.topics[TOPIC] = [log := MockLog()]
+    append_keys(log, "old:1", "old:2")
+    run_mirror(kafka, target)
+    if has_original_diverged:
+        replace_tail(log, 1, "other:1")
+        assert "has diverged" in get_refusal(kafka, target)
+    kafka.topics[TOPIC] = [MockLog()]
+    assert "has diverged" in get_refusal(kafka, target)
+    kafka.topics[TOPIC] = [log]
+    log.start_offset = 2
+    append_keys(log, "new:1")
+    if has_original_diverged:
+        assert "an earlier mirror has found that" in get_refusal(kafka, target)
+    else:
+        run_mirror(kafka, target)
+        assert read_table(target) == {"old": "2", "new": "1"}

@@ -1,0 +1,10 @@
+# Bug 1231: the mirror trusted a reused leader epoch, and joined two histories
+
+- **Found by** an independent test of the fix of bug 1226. No release has this regression.
+- **Symptom:** A source was restored from a cold backup, reused its epoch, and got a commit marker at the offset of the copy's last record. The mirror exited with 0. The copy lacked 20 records of the source, and had 20 others.
+- **Cause:** `SourceVerifier::find_doubts` accepted an epoch that reached the copy's end before it looked at the last record or the gap. An epoch can prove a truncation, but cannot disprove one.
+- **Fix:** The gap is always read. An absent last record leads to a comparison of the whole partition, except in a source that compacts, during a session that has already proven its history.
+  Without that exception, a mirror that lags behind compaction would compare the partition again and again.
+- **Cost:** One comparison at the start of a session for each partition whose last copied record was compacted. Two ListOffsets and a fetch for each sync and each round of appends that follows a gap. Neither was measured.
+- **What remains:** A compacted source that is restored with the same epoch, and grows beyond the copy, within one session of a mirror. The manual says to stop the mirrors for a restore.
+- **Test:** `test_reused_epoch_hides_no_restore`. It rewrites the stored epoch, because vrlog's restore from a file copy chooses a new one.
