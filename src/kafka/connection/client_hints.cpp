@@ -106,9 +106,11 @@ bool ClientHints::can_leave_avoided_nodes() const {
          (session_->software != Software::kLegacyJava && is_rebootstrap_enabled(context_->backend));
 }
 
-// kafkajs, which sends no software name, rejoins its group after any error.
+// kafkajs, which sends no software name, rejoins its group after any error. A connection without
+// ApiVersions can also be kafka-python's, which leaves a silent node only after a refusal.
 bool ClientHints::can_refuse_consumer() const {
-  return context_->migration.is_active() && has_software_name() && role_ != Role::kOtherProducer;
+  return context_->migration.is_active() && session_->software != Software::kUnnamed &&
+         role_ != Role::kOtherProducer;
 }
 
 bool ClientHints::should_refuse_fetch(GroupId group) {
@@ -169,7 +171,7 @@ bool ClientHints::take_hint(GroupId group) {
 bool ClientHints::take_shedding_hint(GroupId group) {
   const std::optional<MonotonicTime> shedding_time = context_->migration.get_shedding_time();
   const MonotonicTime now = context_->get_coarse_time();
-  if (!shedding_time || now < next_shedding_time_) return false;
+  if (!shedding_time || !has_software_name() || now < next_shedding_time_) return false;
   const NodeId leader = context_->backend.describe_partition(group).leader;
   if (leader == NodeId{} || leader == context_->options.node_id) {
     next_shedding_time_ = now + kLeaderCheckInterval;

@@ -135,6 +135,14 @@ TEST_F(ClientHint, RefusesOneFetchAndOmitsTheBroker) {
   EXPECT_EQ(fetch_partition(), kNoError);
 }
 
+// Bug 4244.
+TEST_F(ClientHint, RefusesOneFetchOfConnectionWithoutApiVersions) {
+  EXPECT_EQ(fetch_partition(), kNoError);
+  avoid_second_node();
+  EXPECT_EQ(fetch_partition(), kNotLeaderOrFollower);
+  EXPECT_EQ(fetch_partition(), kNoError);
+}
+
 TEST_F(ClientHint, RefusesNoFetchOfClientWithoutSoftwareName) {
   client.call_broker(ApiVersionsRequest{}, 2);
   avoid_second_node();
