@@ -5,6 +5,7 @@
 - **Cause:** `SourceVerifier::find_doubts` accepted an epoch that reached the copy's end before it looked at the last record or the gap. An epoch can prove a truncation, but cannot disprove one.
 - **Fix:** The gap is always read. An absent last record leads to a comparison of the whole partition, except in a source that compacts, during a session that has already proven its history.
   Without that exception, a mirror that lags behind compaction would compare the partition again and again.
-- **Cost:** One comparison at the start of a session for each partition whose last copied record was compacted. Two ListOffsets and a fetch for each sync and each round of appends that follows a gap. Neither was measured.
+- **Cost:** One comparison at the start of a session for each partition whose last copied record was compacted. Two ListOffsets and a fetch for each sync and each round of appends that follows a gap.
+  The comparison was not measured. At under 20 transactions a second, the median lag was 5 and 4 ms, against 6 and 3 ms before.
 - **What remains:** A compacted source that is restored with the same epoch, and grows beyond the copy, within one session of a mirror. The manual says to stop the mirrors for a restore.
 - **Test:** `test_reused_epoch_hides_no_restore`. It rewrites the stored epoch, because vrlog's restore from a file copy chooses a new one.
