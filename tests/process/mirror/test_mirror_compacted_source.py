@@ -55,6 +55,8 @@ def test_run_reads_the_records_that_replace_removed_ones(kafka, log, target, opt
 @pytest.mark.bug(1224)
 def test_run_fails_if_it_cannot_catch_up_with_compaction(kafka, log, target):
     append_keys(log, "first:1", "first:2")
+    # Without a gap in the first round, that round alone is a finished copy.
+    log.remove_batch(0)
 
     def outrun_reader(_):
         offset = log.end_offset
