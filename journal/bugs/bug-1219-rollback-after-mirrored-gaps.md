@@ -7,5 +7,5 @@
 - **Why the content decides:** `sparse_end` leaves the state with the revert, so a restart, a state transfer or a revert by 1.6.0 would lose it. Trimming every segment with an expired prefix would copy up to a segment for each partition.
 - **Wrong guess:** `request_checkpoint` does nothing without a new entry, so the first version waited for ever on an idle partition. It needs `rewrite_checkpoint`.
 - **Test:** `test_rollback_after_mirrored_gaps.py`, against the real 1.5.0, also with a node that is down during the revert.
-- **Cost:** below format 8, one read of a block for each replica with an expired prefix, after a boot or a change of topics. A revert waits for the copy, and on a full disk for space.
+- **Cost:** below format 8, one read of a block for each replica with an expired prefix, once after a boot or a change of format. A revert waits for the copy, and on a full disk for space.
 - **Limit:** a block that is damaged at that moment counts as free of gaps.

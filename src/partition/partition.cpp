@@ -74,6 +74,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
       TRY(apply_command(last_deletion));
     }
     context_.state.select_format(next_version);
+    if (entry.kind == format::EntryKind::kSetFormat) segments_.get_gap_finder().reset_result();
     if (entry.kind == format::EntryKind::kViewStart) context_.state.start_epoch();
     if (entry.kind == format::EntryKind::kCommand) {
       const Command command = TRY(format::decode_value<Command>(entry.body, entry.version));
@@ -240,6 +241,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
 
  private:
   void adopt_state(StoredState state) {
+    segments_.get_gap_finder().reset_result();
     if (state.log.get_segment_start() < log_.get_segment_start())
       segments_.get_retention().lower_start(state.log.get_segment_start());
     log_ = std::move(state.log);

@@ -123,10 +123,17 @@ class RepairPlanner {
         !can_change_targets(view_, assignment, move.new_targets) ||
         !find_move_blocker(view_, move).empty() ||
         should_await_better_rack(layout, move, down_nodes_) ||
-        (loses_rack_diversity(move) && should_await_better_rack(layout, move, lost_nodes_)))
+        (loses_rack_diversity(move) && !replaces_down_node(move) &&
+         should_await_better_rack(layout, move, lost_nodes_)))
       return;
     layout.set_targets(index, move.new_targets);
     plan_.moves.push_back(std::move(move));
+  }
+
+  bool replaces_down_node(const Move& move) const {
+    return std::ranges::any_of(move.old_targets, [&](NodeId node) {
+      return view_.is_down(node) && std::ranges::count(move.new_targets, node) == 0;
+    });
   }
 
   // Only for a move that keeps the number of replicas.

@@ -15,9 +15,8 @@ class RemainingMembers {
   void allow_remedies() {
     // A diverged group gets its majority back only through the rollback that needs a permit.
     counts_lagging_ = view_.get_mismatched_groups().contains(group_);
-    const auto full_count = std::ranges::count_if(members_, [this](const format::Member& member) {
-      return view_.get_observation(member.node).report.is_disk_full;
-    });
+    const auto full_count = std::ranges::count_if(
+        members_, [this](const format::Member& member) { return has_full_disk(member.node); });
     counts_full_ |= 2 * full_count >= std::ssize(members_);
   }
 

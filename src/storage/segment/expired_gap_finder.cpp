@@ -37,13 +37,17 @@ OffsetInterval ExpiredGapFinder::get_prefix() const {
 
 std::optional<bool> ExpiredGapFinder::poll_gap() {
   const OffsetInterval prefix = get_prefix();
-  if (prefix.start == prefix.end || parts_.table.get_name(prefix.end).layout != kBlockLayout)
+  if (is_free_of_gaps_ || prefix.start == prefix.end ||
+      parts_.table.get_name(prefix.end).layout != kBlockLayout) {
+    is_free_of_gaps_ = true;
     return false;
-  if (inspected_ == prefix) return has_gap_;
+  }
+  if (gap_prefix_ == prefix) return true;
   if (is_reading_ || is_stopped_) return std::nullopt;
   const Offset written_end = parts_.writer.get_written_end();
   // The next block begins at the start.
-  if (written_end == prefix.end) return false;
+  is_free_of_gaps_ = written_end == prefix.end;
+  if (is_free_of_gaps_) return false;
   if (written_end < prefix.end) {
     parts_.writer.write_batches([] {});
   } else {
@@ -52,20 +56,27 @@ std::optional<bool> ExpiredGapFinder::poll_gap() {
   return std::nullopt;
 }
 
+void ExpiredGapFinder::reset_result() {
+  ++reset_count_;
+  is_free_of_gaps_ = false;
+  gap_prefix_.reset();
+}
+
 void ExpiredGapFinder::read_block(OffsetInterval prefix) {
   is_reading_ = true;
-  auto on_located = [this, prefix, name = parts_.table.get_name(prefix.end)](
+  auto on_located = [this, prefix, reset_count = reset_count_,
+                     name = parts_.table.get_name(prefix.end)](
                         const Result<SegmentReader::Location>& found) {
     if (is_stopped_) return;
     parts_.maintenance_queue.submit_job(
         [name, start = prefix.end, position = found ? found->cursor.position : 0](io::Disk& disk) {
           return has_gap_in_block(disk, name, start, position);
         },
-        [this, prefix](const Result<bool>& has_gap) {
+        [this, prefix, reset_count](const Result<bool>& has_gap) {
           is_reading_ = false;
-          if (!has_gap) return;
-          inspected_ = prefix;
-          has_gap_ = *has_gap;
+          if (!has_gap || reset_count != reset_count_) return;
+          is_free_of_gaps_ = !*has_gap;
+          gap_prefix_ = *has_gap ? std::optional(prefix) : std::nullopt;
         });
   };
   parts_.reader.locate_offset(prefix.end, std::move(on_located));

@@ -10,10 +10,13 @@ class ExpiredGapFinder {
  public:
   explicit ExpiredGapFinder(const SegmentParts& parts) : parts_(parts) {}
 
-  // Returns nullopt until the block has been read, and starts that read.
+  // Returns nullopt until the block has been read, and starts that read. The log must retain no
+  // such batch. A later start then has none in its block either, so false holds until reset_result.
   std::optional<bool> poll_gap();
+  // The log may have gained such batches.
+  void reset_result();
   // Whether poll_gap has found a gap, and the log has kept that block.
-  bool has_found_gap() const { return has_gap_ && inspected_ == get_prefix(); }
+  bool has_found_gap() const { return gap_prefix_ && gap_prefix_ == get_prefix(); }
   void stop_reading() { is_stopped_ = true; }
 
  private:
@@ -22,9 +25,10 @@ class ExpiredGapFinder {
   void read_block(OffsetInterval prefix);
 
   const SegmentParts& parts_;
-  // The prefix to which has_gap_ applies.
-  std::optional<OffsetInterval> inspected_;
-  bool has_gap_ = false;
+  // The prefix whose last block has a gap.
+  std::optional<OffsetInterval> gap_prefix_;
+  std::uint32_t reset_count_ = 0;
+  bool is_free_of_gaps_ = false;
   bool is_reading_ = false;
   bool is_stopped_ = false;
 };

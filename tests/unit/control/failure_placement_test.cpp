@@ -125,6 +125,18 @@ TEST_F(FailurePlacement, DecommissionAwaitsALostNodeOfItsRack) {
   EXPECT_THAT(list_targets(), testing::Not(testing::Contains(4)));
 }
 
+// Bug 4247.
+TEST_F(FailurePlacement, DecommissionOfADownNodeAwaitsNoLostNode) {
+  create_topic({4, 5, 6});
+  stop_nodes({1, 7});
+  repair_after(31min);
+  cluster.finish_moves();
+  stop_nodes({4});
+  cluster.call_operation("node.decommission", {{"node_id", 4}});
+  repair_after(1s);
+  EXPECT_THAT(list_targets(), testing::Not(testing::Contains(4)));
+}
+
 // Bug 5210.
 TEST_F(FailurePlacement, CancelledCopyKeepsTheMemberOfItsRack) {
   create_topic({4, 5, 6});

@@ -71,6 +71,15 @@ TEST_F(RestartSafety, GroupWithoutSpaceRestartsOneNodeAtATime) {
   EXPECT_THAT(drain_node(6), ContainsText("node 5 holds a restart permit"));
 }
 
+// Bug 4246.
+TEST_F(RestartSafety, GroupWithOneFullDiskOnEachNodeRestartsOneNodeAtATime) {
+  create_topic({4, 5, 6});
+  for (const std::uint32_t node : {4, 5, 6})
+    report_problem(node, NodeProblem::kDiskSpace, "one of its disks is full");
+  EXPECT_EQ(drain_node(5)["is_complete"], true);
+  EXPECT_THAT(drain_node(6), ContainsText("node 5 holds a restart permit"));
+}
+
 // Bug 2219.
 TEST_F(RestartSafety, GrowingGroupSparesOneTarget) {
   create_topic({4});

@@ -28,6 +28,18 @@ class DeleteRecords : public PartitionTest {
   }
 };
 
+// Bug 4245.
+TEST_F(DeleteRecords, NeedsNoFurtherSearchForExpiredGaps) {
+  primary.set_format(7);
+  primary.set_config({});
+  for (int batch = 0; batch < 3; ++batch) primary.append_batch(make_batch(5));
+  ASSERT_TRUE(primary.write_checkpoint());
+  delete_below(15);
+  ASSERT_TRUE(world.run_until([&] { return primary.partition->poll_expired_gap() == false; }));
+  delete_below(20);
+  EXPECT_EQ(primary.partition->poll_expired_gap(), false);
+}
+
 TEST_F(DeleteRecords, NeedsFormat2) {
   primary.set_format(1);
   EXPECT_EQ(delete_below(5).status, Status::kUnsupportedVersion);
