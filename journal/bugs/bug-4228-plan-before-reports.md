@@ -6,3 +6,4 @@
 - **Fix:** decommissions, `cluster confirm-loss`, `rebalance start` and a move to such a node answer `unavailable`, which the calling node retries. Other changes leave their plan to the periodic planner.
 - **Test:** `FailurePlacement.NoPlanPrecedesTheReportsOfAllNodes`.
 - **Cost:** those operations wait for up to `session_timeout` after a failover.
+- **A first version** let `topic alter --replicas` succeed without a plan, so the status was healthy and showed no move for a moment. `test_rebooted_old_disk_waits_for_the_other_nodes` failed once by that. The call now waits for the reports too.

@@ -270,6 +270,8 @@ Result<Json> alter_topic(ClusterView& view, const Arguments& arguments) {
   const bool is_forced = TRY(arguments.get_value("force", false));
   const bool is_dry_run = TRY(arguments.get_value("dry_run", false));
   TRY(check_alteration(view, *existing, topic, is_forced));
+  // Without its moves, the status would call the topic complete.
+  if (topic.replica_count != existing->replica_count) TRY(check_nodes_reported(view));
   const bool is_growth = partition_count > existing->partitions.size();
   if (is_growth) {
     if (!is_forced) TRY(check_growth(view, *existing));

@@ -73,15 +73,15 @@ TEST_F(FailurePlacement, NoPlanPrecedesTheReportsOfAllNodes) {
   const std::map<std::string, Json> calls{
       {"node.decommission", {{"node_id", 4}}},
       {"partition.move", {{"topic", "t"}, {"partition", 0}, {"nodes", {7}}}},
+      {"topic.alter", {{"name", "t"}, {"replicas", 3}}},
       {"rebalance.start", Json::object()}};
   for (const auto& [operation, arguments] : calls) {
     EXPECT_TRUE(has_error(cluster.try_operation(operation, arguments), ErrorCode::kUnavailable,
                           "node 7 has not reported"));
   }
-  cluster.call_operation("topic.alter", {{"name", "t"}, {"replicas", 3}});
   EXPECT_THAT(list_targets(), ElementsAre(4));
   stop_nodes({7});
-  repair_after(1s);
+  cluster.call_operation("topic.alter", {{"name", "t"}, {"replicas", 3}});
   EXPECT_EQ(list_targets().size(), 3);
 }
 
