@@ -32,8 +32,8 @@ Offset SalvagedRange::get_end() const {
 InventoryReader::InventoryReader(const std::string& directory, GroupId group,
                                  RecordInventory inventory)
     : name_{directory, group}, inventory_(std::move(inventory)), segments_(directory, group) {
-  std::ranges::stable_sort(inventory_.stored_files, std::greater{}, [](const RangeFile& file) {
-    return std::pair(file.revision, file.leader_epoch);
+  std::ranges::sort(inventory_.stored_files, std::greater{}, [](const RangeFile& file) {
+    return std::tuple(file.revision, file.leader_epoch, file.start);
   });
 }
 
