@@ -206,6 +206,23 @@ Buffer compress_bytes(Compression compression, Bytes input) {
   return output.finish();
 }
 
+Buffer compress_zstd_long(Bytes input, int level) {
+  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
+                                                                     &ZSTD_freeCCtx);
+  CHECK(context != nullptr, "size={}", input.size());
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, level);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_enableLongDistanceMatching, 1);
+  // zstd lowers the window to the size of input.
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_windowLog, ZSTD_WINDOWLOG_LIMIT_DEFAULT);
+  const std::size_t capacity = ZSTD_compressBound(input.size());
+  BufferBuilder output(capacity);
+  const std::size_t size =
+      ZSTD_compress2(context.get(), output.extend(capacity), capacity, input.data(), input.size());
+  CHECK(size <= capacity, "level={} size={}", level, size);
+  output.truncate(size);
+  return output.finish();
+}
+
 Result<Buffer> decompress_bytes(Compression compression, Bytes input, std::size_t max_size) {
   switch (compression) {
     case Compression::kGzip:

@@ -17,6 +17,9 @@ inline constexpr std::string_view kXerialMagic{"\x82SNAPPY\0", 8};
 bool has_xerial_header(Bytes input);
 
 Buffer compress_bytes(Compression compression, Bytes input);
+// Like compress_bytes with kZstd, but at level and with the largest window that every decoder
+// takes.
+Buffer compress_zstd_long(Bytes input, int level);
 
 // Returns kNoSpace if the output would exceed max_size, and kCorruption for invalid input.
 // Snappy input may be raw or in the xerial framing.

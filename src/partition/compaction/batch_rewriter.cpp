@@ -34,6 +34,19 @@ void append_record(const EncodedRecord& record, Offset base_offset, BufferBuilde
   writer.write_bytes(tail);
 }
 
+// A single record cannot be split, and its producer may have used a larger window or higher level.
+Buffer compress_records(BatchView original, Bytes records, std::size_t record_count) {
+  const Compression compression = get_compression(original);
+  Buffer payload = compress_bytes(compression, records);
+  if (compression != Compression::kZstd || record_count > 1) return payload;
+  if (payload.size() > std::max(original.get_size(), kMinSplitSize))
+    payload = std::ranges::min(payload, compress_zstd_long(records, 3), {}, &Buffer::size);
+  // This takes seconds.
+  if (kBatchHeaderSize + payload.size() > storage::kMaxStoredBatchSize)
+    payload = compress_zstd_long(records, 19);
+  return payload;
+}
+
 void append_batch(BatchView original, Offset base_offset, std::span<const EncodedRecord> records,
                   BufferBuilder& output) {
   const std::size_t start = output.size();
@@ -44,7 +57,7 @@ void append_batch(BatchView original, Offset base_offset, std::span<const Encode
   if (output.size() - start > original.get_size()) {
     compression = get_compression(original);
     const Buffer payload =
-        compress_bytes(compression, Bytes(output).subspan(start + kBatchHeaderSize));
+        compress_records(original, Bytes(output).subspan(start + kBatchHeaderSize), records.size());
     output.truncate(start + kBatchHeaderSize);
     output.append(payload);
   }

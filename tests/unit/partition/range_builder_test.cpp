@@ -145,6 +145,27 @@ TEST_F(RangeBuilding, SplitsABatchThatGrowsWhenItIsCompressedAgain) {
     EXPECT_LE(next->get_size(), 1 << 20);
 }
 
+// Bug 4204. The value repeats at a distance beyond the window of zstd's default level.
+TEST_F(RangeBuilding, KeepsALargeRecordAsSmallAsItsProducerHasMadeIt) {
+  std::mt19937 random(1);
+  std::string part(3 << 20, '\0');
+  std::ranges::generate(part, [&] { return static_cast<char>(random()); });
+  std::string value;
+  for (int index = 0; index < 7; ++index) value += part;
+  const std::vector<Record> records{{.key = "large", .value = value}, {.key = "small"}};
+  const Buffer plain = build_batch(records);
+  BufferBuilder batch;
+  batch.append(plain.slice(0, storage::kBatchHeaderSize));
+  batch.append(compress_zstd_long(Bytes(plain).subspan(storage::kBatchHeaderSize), 1));
+  storage::batch_field::Length::store(batch.data(),
+                                      batch.size() - storage::batch_field::Length::kEnd);
+  storage::batch_field::Attributes::store(batch.data(),
+                                          static_cast<std::uint16_t>(Compression::kZstd));
+  const Buffer compacted = compact_batches({batch.finish()}, {Offset{0}});
+  EXPECT_LT(compacted.size(), 4 << 20);
+  EXPECT_THAT(list_offsets(compacted), ElementsAre(0));
+}
+
 TEST_F(RangeBuilding, FailsIfTheSecondReadLacksASurvivor) {
   RangeBuilder builder(kGroup, Offset{0}, {Offset{10}});
   builder.set_survivors({Offset{1}});
