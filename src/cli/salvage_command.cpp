@@ -93,11 +93,10 @@ Result<Json> seal_source(AdminClient& client, const Arguments& arguments, const 
   return TRY(client.call_operation("partition.seal_replicas", request)).at("unsealed_nodes");
 }
 
-// Returns the report of reader, with what transactions change in it.
+// Returns the report of reader, with the copied records and the omitted transactions.
 Result<Json> copy_records(SurvivorReader& reader, RecordPacker packer) {
   ProgressLine progress;
   std::optional<TransactionScan> scan;
-  std::int64_t hidden_count = 0;
   while (true) {
     const Buffer batches = TRY(reader.read_batches());
     if (batches.empty()) break;
@@ -106,12 +105,8 @@ Result<Json> copy_records(SurvivorReader& reader, RecordPacker packer) {
       const bool needs_marker =
           batch->is_transactional() && batch->get_base_offset() >= reader.get_last_compacted_end();
       if (needs_marker && !scan) scan = TRY(TransactionScan::scan_batches(reader, batches));
-      if (batch->is_marker() || (needs_marker && !scan->is_visible(*batch))) {
-        hidden_count +=
-            batch->get_end_offset() - std::max(batch->get_base_offset(), reader.get_start());
-      } else {
+      if (!batch->is_marker() && (!needs_marker || scan->is_visible(*batch)))
         TRY(packer.add_batch(*batch, reader.get_start()));
-      }
     }
     const Json report = reader.make_report();
     progress.show_progress(fmt::format("at offset {} of about {}",
@@ -120,7 +115,7 @@ Result<Json> copy_records(SurvivorReader& reader, RecordPacker packer) {
   }
   TRY(packer.flush_records());
   Json report = reader.make_report();
-  report["record_count"] = report.at("record_count").get<std::int64_t>() - hidden_count;
+  report["record_count"] = packer.get_record_count();
   report["undecided_transactions"] = scan ? scan->get_undecided_transactions() : Json::array();
   return report;
 }

@@ -104,17 +104,14 @@ Result<SurvivorReader::ReplicaRead> SurvivorReader::read_survivors() {
 
 Json SurvivorReader::make_report() const {
   Json missing_ranges = Json::array();
-  std::int64_t record_count = position_ - start_ - removed_count_;
   for (const auto& [start, end] : missing_ranges_) {
     missing_ranges.push_back({{"start_offset", start.value}, {"end_offset", end.value}});
-    record_count -= end - start;
   }
   return {{"surviving_nodes", survivors_},
           {"unreachable_nodes", unreachable_nodes_},
           {"start_offset", start_.value},
           {"committed_end_offset", committed_end_.value},
           {"end_offset", position_.value},
-          {"record_count", record_count},
           {"missing_ranges", missing_ranges},
           {"compacted_end_offset", compacted_end_.value},
           {"has_mixed_revisions", revisions_.size() > 1 || revisions_.contains(0)}};
@@ -150,8 +147,7 @@ Result<SurvivorReader::ReplicaRead> SurvivorReader::read_replica(std::int64_t no
 
 Buffer SurvivorReader::accept_batches(const ReplicaRead& read) {
   const auto pass_removed_offsets = [&](Offset end) {
-    end = std::max(position_, std::min(end, read.compacted_end));
-    removed_count_ += end - std::exchange(position_, end);
+    position_ = std::max(position_, std::min(end, read.compacted_end));
   };
   compacted_end_ = std::max(compacted_end_, read.compacted_end);
   if (position_ < compacted_end_) revisions_.insert(read.revision);
@@ -169,7 +165,6 @@ Buffer SurvivorReader::accept_batches(const ReplicaRead& read) {
     if (first_offset < position_ || batch->get_end_offset() <= position_) continue;
     pass_removed_offsets(first_offset);
     skip_to_offset(first_offset);
-    removed_count_ += batch->get_offset_count() - batch->get_record_count();
     accepted.append(batch->get_bytes());
     position_ = batch->get_end_offset();
   }

@@ -65,8 +65,6 @@ class SurvivorReader {
   // The highest of any survivor, and the revisions that have supplied the records below it.
   Offset compacted_end_;
   std::set<std::uint64_t> revisions_;
-  // The offsets below position_ that compaction has left without a record.
-  std::int64_t removed_count_ = 0;
 };
 
 }  // namespace vrlog::cli

@@ -30,6 +30,8 @@ class RecordPacker {
     return {};
   }
 
+  std::int64_t get_record_count() const { return record_count_; }
+
  private:
   // Upper bounds of the encoded integers.
   static constexpr std::size_t kRecordOverhead = 28;
@@ -62,6 +64,7 @@ class RecordPacker {
     for_each_text(record, [this](std::string_view& text) { text = texts_.emplace_back(text); });
     records_.push_back(std::move(record));
     size_ += size;
+    ++record_count_;
     return {};
   }
 
@@ -73,6 +76,7 @@ class RecordPacker {
   // Owns the bytes of records_.
   std::deque<std::string> texts_;
   std::size_t size_ = 0;
+  std::int64_t record_count_ = 0;
 };
 
 }  // namespace vrlog::cli

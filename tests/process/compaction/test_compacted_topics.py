@@ -1,5 +1,7 @@
 """Compacted topics through stock clients, the mirror and salvage."""
 
+import json
+import shutil
 import sys
 import uuid
 
@@ -7,7 +9,8 @@ import pytest
 from confluent_kafka.admin import AdminClient, NewTopic
 
 from harness.clients.kafka_clients import CLIENTS, CODECS, make_values, wait_for_topic
-from harness.commands import SOURCE_DIRECTORY, run_command, wait_until
+from harness.clients.transactions import create_transactional_producer
+from harness.commands import SOURCE_DIRECTORY, VRLOG, run_command, wait_until
 from harness.mirroring import (TOPIC, Follower, get_refusal, read_commits, read_records,
                                read_values, run_mirror)
 from harness.mock_kafka import MockLog
@@ -157,3 +160,37 @@ def test_salvage_reports_only_lost_records_as_missing(cluster):
         path.unlink()
     report = cluster.query_admin(*arguments, "--to", "rest")
     assert report["missing_ranges"] == [{"start_offset": 0, "end_offset": 10}]
+
+
+@pytest.mark.bug(5202)
+def test_dump_gives_compacted_records_no_producer(cluster, tmp_path):
+    cluster.create_topic("events", config=COMPACTED)
+    producer = create_transactional_producer(cluster.bootstrap, "writer")
+    producer.begin_transaction()
+    producer.produce("events", b"committed", b"a")
+    producer.commit_transaction(60)
+    wait_until(lambda: list(cluster.directory.glob("node-1/data/*/16-0/segments/*.range")), "a pass")
+    cluster.produce_lines("events", ["b:last"], "--key-separator", ":")
+    [segments] = cluster.directory.glob("node-1/data/*/16-0/segments")
+    wait_until(lambda: {int(path.name[:20]) for path in segments.glob("*.segment")} == {2},
+               "the deletion of the first segment")
+    archive = tmp_path / "16-0.archive"
+    (archive / "segments").mkdir(parents=True)
+    (archive / "entries").touch()
+    cluster.run_dev("stop", 1)
+    for path in segments.glob("*.range"):
+        shutil.copy(path, archive / "segments")
+    lines = run_command(VRLOG, "storage", "dump-archive", archive).stdout.splitlines()
+    [record] = [item for item in map(json.loads, lines) if item["type"] == "record"]
+    assert record["offset"] == 0 and "producer_id" not in record
+
+
+@pytest.mark.bug(5203)
+def test_salvage_counts_no_mirrored_gap(kafka, target):
+    kafka.topics[TOPIC] = [log := MockLog(0)]
+    log.append_values([b"a", b"b"])
+    log.append_transaction([b"aborted"] * 20, is_committed=False)
+    run_mirror(kafka, target)
+    report = target.query_admin("partition", "salvage", TOPIC, 0, "--to", "saved", "--force",
+                                "--bootstrap", target.bootstrap)
+    assert report["record_count"] == 2
