@@ -3,6 +3,7 @@
 #include "storage/shard_recovery.h"
 
 #include "storage/record_table.h"
+#include "storage/replica_files.h"
 #include "storage/wal_format.h"
 
 namespace vrlog::simulation {
@@ -20,9 +21,21 @@ std::string get_volume(std::string_view path) {
 
 void DiskObserver::observe_operation(const environment::DiskOperation& operation,
                                      const environment::FileSystem& files) {
+  if (operation.kind == environment::DiskOperationKind::kRemove)
+    observe_removal(operation.path, files);
   if (operation.kind != environment::DiskOperationKind::kWrite) return;
   if (operation.path.ends_with("/wal")) observe_wal_sectors(operation);
   if (operation.path.find("/records-") != std::string::npos) observe_record_slots(operation, files);
+}
+
+// The deletion of a whole replica follows its tombstone, or happens during a boot.
+void DiskObserver::observe_removal(std::string_view path, const environment::FileSystem& files) {
+  if (!is_intact_ || (!path.ends_with(".segment") && !path.ends_with(".range"))) return;
+  const std::string_view replica_path = path.substr(0, path.rfind("/segments/"));
+  const std::optional<GroupId> group =
+      storage::parse_replica_name(std::string(replica_path.substr(replica_path.rfind('/') + 1)));
+  if (group && locations_[*group].contains(get_volume(path)))
+    logs_.get_deletion_checker(*group).check_removal(path, files);
 }
 
 void DiskObserver::observe_wal_sectors(const environment::DiskOperation& operation) {

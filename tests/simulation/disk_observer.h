@@ -36,6 +36,7 @@ class DiskObserver {
     std::size_t sector_count = 0;
   };
 
+  void observe_removal(std::string_view path, const environment::FileSystem& files);
   void observe_wal_sectors(const environment::DiskOperation& operation);
   void observe_record_slots(const environment::DiskOperation& operation,
                             const environment::FileSystem& files);

@@ -22,7 +22,10 @@ void LogChecker::record_durable_entry(NodeId node, const format::Entry& entry) {
         "offset reservation: node={} group={} stored end_offset={} above offset_limit={}", node,
         entry.group, entry.end_offset, log.offset_limits[node]);
   StoredEntry& stored = log.entries[entry.get_id()];
-  if (stored.nodes.empty()) stored.entry = entry;
+  if (stored.nodes.empty()) {
+    stored.entry = entry;
+    log.deletions.record_stored_entry(entry);
+  }
   stored.nodes.insert(node);
 }
 
@@ -67,6 +70,7 @@ void LogChecker::record_commit(GroupId group, format::EntryId id, std::string_vi
           "promise 1: {} commits op={} of group={}, which no majority has stored", source, id.op,
           group);
     log.committed[id.op.value - 1] = &found->second.entry;
+    log.deletions.record_committed_entry(found->second.entry);
     id = {.op = id.op - 1, .checksum = found->second.entry.parent};
   }
   CHECK(id.op == Op{} || log.committed[id.op.value - 1]->checksum == id.checksum,

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "deletion_checker.h"
 #include "format/durable_state.h"
 
 namespace vrlog::simulation {
@@ -26,6 +27,7 @@ class LogChecker {
   void record_commit(GroupId group, format::EntryId id, std::string_view source);
   // A client has learned that the record containing text is at offset.
   void check_record_committed(GroupId group, Offset offset, std::string_view text);
+  const DeletionChecker& get_deletion_checker(GroupId group) { return logs_[group].deletions; }
 
   // Returns the last state that node stored, or null.
   const format::DurableState* find_state(NodeId node, GroupId group) const;
@@ -49,6 +51,7 @@ class LogChecker {
     std::map<NodeId, format::DurableState> states;
     std::map<NodeId, Offset> offset_limits;
     std::set<format::Member> removed_replicas;
+    DeletionChecker deletions;
 
     void check_members_exist(GroupId group) const;
     bool is_on_majority(const StoredEntry& stored) const;
