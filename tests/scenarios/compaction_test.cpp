@@ -2,6 +2,7 @@
 #include <absl/strings/match.h>
 
 #include "compaction_cluster.h"
+#include "known_bug.h"
 
 namespace vrlog::control {
 namespace {
@@ -118,6 +119,27 @@ TEST_F(Compaction, MovesWhileTheDonorCompacts) {
   cluster.move_partition({4, 2, 3});
   expect_identical_files({2, 3, 4});
   EXPECT_THAT(read_log(4), SizeIs(40));
+}
+
+TEST_F(Compaction, KeepsTheRateOfARebalance) {
+  constexpr std::size_t kRate = 1024;
+  for (const char* name : {"second", "third", "fourth"}) cluster.create_topic(name, {{1, 2, 3}});
+  append_keys(1, 200);
+  cluster.run_for(10s);
+  cluster.call_admin(1, "partition.move",
+                     {{"topic", "events"}, {"partition", 0}, {"nodes", {1, 2, 4}}});
+  cluster.call_admin(1, "rebalance.start", {{"bytes_per_second", kRate}});
+  cluster.run_for(1s);
+  const Duration start_time = cluster.world.get_elapsed_time();
+  const std::map<std::string, Buffer> old_files = read_range_files(4);
+  ASSERT_LT(old_files.size(), read_range_files(1).size() / 2);
+  append_keys(1, 200, 1000);
+  cluster.run_for(5s);
+  std::size_t size = 0;
+  for (const auto& [path, bytes] : read_range_files(4))
+    size += old_files.contains(path) ? 0 : bytes.size();
+  const std::size_t limit = 2 * kRate * ((cluster.world.get_elapsed_time() - start_time) / 1s);
+  expect_known_bug(5201, [&] { EXPECT_LT(size, limit); });
 }
 
 TEST_F(Compaction, RepairsADifferentFileOnEachMember) {

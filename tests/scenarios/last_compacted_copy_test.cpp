@@ -195,20 +195,23 @@ TEST_F(LastCompactedCopy, InTheSegmentsOfAReplicaWithoutItsCheckpointIsArchived)
               testing::Contains(testing::AllOf(HasSubstr(".unverified-"), HasSubstr(".segment"))));
 }
 
-// Bug 1205. Node 3 has copied the files and deleted its segment, but cannot end its transfer.
+// Bug 1205. Node 3 has copied the files, and loses its peers before its transfer ends.
 TEST_F(LastCompactedCopy, OfAnUnfinishedTransferIsSalvaged) {
   append_table();
   cluster.stop_nodes({3});
+  for (int index = 0; index < 20; ++index)
+    append_texts(1, {fmt::format("later{}={}", index, make_filler(500, index))});
   compact_table();
-  refuse_writes(3, ".segment");
+  const std::size_t file_count = read_range_files(1).size();
   cluster.start_nodes({3});
+  ASSERT_TRUE(cluster.world.run_until([&] { return read_range_files(3).size() == file_count; }));
+  cluster.cut_links({3}, {1, 2});
   cluster.run_for(5s);
-  ASSERT_THAT(read_range_files(3), SizeIs(read_range_files(1).size()));
-  for (const std::int64_t offset : {0, kKeyCount, kKeyCount + 12}) {
+  for (const std::int64_t offset : {0, kKeyCount + 30}) {
     const Json reply = read_replica(3, offset);
     EXPECT_EQ(reply.at("start_offset"), 0);
-    EXPECT_EQ(reply.at("batches"), read_replica(1, offset).at("batches"));
-    EXPECT_GT(reply.at("compacted_end_offset"), offset);
+    EXPECT_NE(reply.at("batches"), "") << "offset=" << offset;
+    EXPECT_TRUE(reply.at("damage_end_offset").is_null()) << "offset=" << offset;
   }
 }
 

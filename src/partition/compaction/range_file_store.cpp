@@ -87,9 +87,13 @@ bool RangeFileStore::adopt_donor_ranges(vsr::CommittedRanges ranges) {
   return is_adopted;
 }
 
+// On a full disk it does not wait, because the next file may be what frees that disk.
 void RangeFileStore::sync_replaced_records(Task on_synced) {
-  segments_.sync_batches([this, on_synced = std::move(on_synced)]() mutable {
+  Task report = [this, on_synced = std::move(on_synced)]() mutable {
     cache_.get_loop().defer_task(lifetime_.guard_callback(std::move(on_synced)));
+  };
+  segments_.write_batches([this, report = std::move(report)]() mutable {
+    segments_.is_out_of_space() ? report() : segments_.sync_batches(std::move(report));
   });
 }
 

@@ -128,8 +128,8 @@ std::vector<RangeFile> RangeInventory::list_deletable_files() const {
 }
 
 bool RangeInventory::is_predecessor(const RangeFile& file) const {
-  return file.end > log_.start_offset &&
-         std::ranges::any_of(absent_files_, std::bind_front(&has_overlap, file));
+  const auto absent = std::ranges::upper_bound(absent_files_, file.start, {}, &RangeFile::end);
+  return file.end > log_.start_offset && absent != absent_files_.end() && absent->start < file.end;
 }
 
 // A replica that applies nothing still stores offered files. If a later pass has replaced them too,

@@ -1,5 +1,7 @@
 // What compaction keeps and removes, and how it meets retention, retries and crashes.
+#include "../../scenarios/known_bug.h"
 #include "compaction_fixture.h"
+#include "partition/partition_state.h"
 #include "storage/segment/range_file.h"
 
 namespace vrlog::partition {
@@ -232,6 +234,18 @@ TEST_F(CompactionTest, CountsOnlyTheRemainingBytesTowardRetention) {
   run_for(1s);
   EXPECT_THAT(read_log(), IsEmpty());
   EXPECT_THAT(primary.list_files(".range"), IsEmpty());
+}
+
+// Each pass starts a span. The keys repeat so that only the second span is empty at each merge.
+TEST_F(CompactionTest, ExpiresAnOldKeyAfterManyPasses) {
+  primary.set_config({.retention_ms = 400'000, .compaction = make_policy()});
+  append_texts({"old=1"});
+  for (std::size_t index = 0; index < 600; ++index) {
+    run_for(1s);
+    primary.run_tick(0s);
+    append_texts({fmt::format("key{}={:0300}", index % (kMaxSpanCount - 2), index)});
+  }
+  expect_known_bug(2203, [&] { EXPECT_NE(read_log().at(0), "0:old=1"); });
 }
 
 TEST_F(CompactionTest, FindsRecordsByTime) {
