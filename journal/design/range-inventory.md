@@ -28,6 +28,14 @@ rebuild lets later records remove their keys until the count matches. It reads t
 large partition makes it slow; the interval between attempts doubles. It fails, and leaves the records to salvage, if the member lacks part of the range, or
 if a tombstone that it never saw has expired.
 
+## What failed
+
+A committed file with predecessors could at first use the reserve of a full disk on any disk. That made disks full for a moment, which 4 of the 200
+compacted seeds up to 1,000 of `--small-disks` showed. With a limit just above `min_free_space`, one still failed. With the limit of a pass, none did, but
+a member whose disk had filled once stayed in its transfer in 3 of 3 runs: it was no longer full, and lacked the space for one file. So a member uses that
+reserve only after 15 s without space. In 2 of 3 further runs it stayed full: the segments of an earlier transfer were discarded, and their files waited
+for a write that the full disk did not admit. They are now deleted with the expired ones.
+
 ## Results
 
 A state transfer that replaced every file of a partition of 24 KB peaked at 48 KB before, and now stays within one file of the partition's size. With
@@ -36,5 +44,6 @@ real processes, a member with 300 MB on a half-full disk catches up, and three r
 ## Left open
 
 - A partition whose file no member has or can rebuild is not compacted further. The only ways past the gap are a consumer's seek, deleting the records up to its end, and salvage.
+- A replica that applies nothing and runs no transfer, such as a learner without space, keeps each offered file until it does either.
 - A boot deletes an empty learner's unfinished transfer without an archive, if another disk has the replica.
 - A transfer that lacks space on a disk that is not yet full is repeated ten times a second.

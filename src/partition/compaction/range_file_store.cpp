@@ -20,6 +20,9 @@ constexpr std::size_t kMaxIndexCount = 8;
 constexpr std::size_t kVerificationStepSize = std::size_t{2} << 20U;
 // As for the damaged bytes of a segment.
 constexpr std::size_t kMaxDamagedReadSize = std::size_t{4} << 20U;
+// A member that has lacked the space for a committed file this long may use a full disk's reserve.
+// Only that file frees its predecessors, and a pass or a move holds space for less time.
+constexpr Duration kShortageTimeout = 15s;
 
 }  // namespace
 
@@ -72,6 +75,7 @@ void RangeFileStore::handle_inventory_change() {
   inventory_.update_absent_files();
   segments_.get_retention().set_deletion_limit(inventory_.find_kept_segment_start());
   if (inventory_.needs_checkpoint()) host_.request_checkpoint();
+  if (!inventory_.has_absent_file()) shortage_time_.reset();
   if (had_missing_file || has_missing_file()) host_.request_repair();
 }
 
@@ -264,12 +268,12 @@ void RangeFileStore::continue_rebuild(std::shared_ptr<RangeRebuilder> rebuilder,
 }
 
 // reserved_disk_size is about twice the space that a full disk has left. Compaction is what frees
-// such a disk, so it may use three quarters of that space. So may a committed file whose
-// predecessors are deleted after it. Nothing else makes a disk full.
+// such a disk, so it may use three quarters of that space. Only an urgent file makes another disk
+// full, until its predecessors are deleted.
 std::function<Result<>(io::Disk&, std::uint64_t)> RangeFileStore::make_space_check(
-    bool frees_space) const {
+    bool is_urgent) const {
   const std::uint64_t reserved_size =
-      cache_.get_options().reserved_disk_size / (frees_space || host_.is_disk_full() ? 8 : 2);
+      cache_.get_options().reserved_disk_size / (is_urgent || host_.is_disk_full() ? 8 : 2);
   return [directory = directory_, reserved_size](io::Disk& disk, std::uint64_t size) -> Result<> {
     if (TRY(disk.get_space(directory)).available_bytes >= reserved_size + size) return {};
     return make_error(ErrorCode::kNoSpace, "fewer than {} bytes are available in {}",
@@ -282,9 +286,12 @@ void RangeFileStore::import_blocks(const RangeFile& file, std::uint64_t position
   if (is_closed_) return;
   inventory_.start_import(file);
   const std::size_t size = blocks.size();
+  const bool is_urgent =
+      shortage_time_ &&
+      cache_.get_loop().get_monotonic_time() - *shortage_time_ > kShortageTimeout &&
+      host_.has_transfer_space() && inventory_.has_predecessor(file);
   auto write = [name = make_name(file), position, blocks = std::move(blocks),
-                check_space = make_space_check(inventory_.has_predecessor(file))](
-                   io::Disk& disk) -> Result<> {
+                check_space = make_space_check(is_urgent)](io::Disk& disk) -> Result<> {
     const auto write_blocks = [&]() -> Result<> {
       if (position == 0) TRY(storage::sync_segment_directory(disk, name.directory));
       TRY(check_space(disk, name.file.size - std::min(position, name.file.size)));
@@ -305,6 +312,8 @@ void RangeFileStore::import_blocks(const RangeFile& file, std::uint64_t position
       return host_.report_fatal_error(
           {result.error().code, result.error().message, ErrorCause::kStoredFile});
     }
+    if (!result && result.error().code == ErrorCode::kNoSpace && inventory_.has_predecessor(file))
+      shortage_time_ = shortage_time_.value_or(cache_.get_loop().get_monotonic_time());
     if (result && is_last && inventory_.finish_import(file)) handle_import(file);
     on_done(result);
   };

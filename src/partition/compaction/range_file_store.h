@@ -55,8 +55,7 @@ class RangeFileStore final : public vsr::RangeStore {
   // Deletes a file that no command names or will name.
   void discard_file(const format::RangeFile& file);
   // Returns a check for disk jobs, which fails unless size more bytes may be written.
-  std::function<Result<>(io::Disk&, std::uint64_t)> make_space_check(
-      bool frees_space = false) const;
+  std::function<Result<>(io::Disk&, std::uint64_t)> make_space_check(bool is_urgent = false) const;
 
   std::vector<format::RangeFile> list_files() const override {
     return inventory_.list_applied_files();
@@ -130,6 +129,8 @@ class RangeFileStore final : public vsr::RangeStore {
   // Oldest first.
   std::vector<CachedIndex> indexes_;
   Verification scrub_;
+  // Since when a committed file has lacked space.
+  std::optional<MonotonicTime> shortage_time_;
   // Each is created by its first job.
   std::unique_ptr<io::DiskQueue> rebuild_queue_;
   std::unique_ptr<io::DiskQueue> read_queue_;

@@ -37,6 +37,7 @@ class RangeInventory {
   void forget_donor_ranges() { donor_.reset(); }
   // Follows each of the changes above, and updates the two lists below.
   void update_absent_files();
+  bool has_absent_file() const { return !absent_files_.empty(); }
   // The files of the applied state that are not intact, and that the donor has not replaced.
   const std::vector<RangeFile>& get_missing_files() const { return missing_files_; }
 

@@ -40,7 +40,18 @@ void SegmentRetention::delete_segments_below(Offset limit) {
   remove_files_below(std::min(limit, get_deletable_end()));
 }
 
+// The writer removes them before its next write, which a full disk does not admit. No new segment
+// can have a name below the start.
+void SegmentRetention::remove_discarded_files() {
+  std::vector<SegmentName> names = parts_.writer.get_discarded_names();
+  std::erase_if(names, [this](const SegmentName& name) {
+    return name.base_offset >= std::min(get_deletable_end(), parts_.table.get_first_base_offset());
+  });
+  if (!names.empty()) remove_files(std::move(names));
+}
+
 void SegmentRetention::delete_expired_segments() {
+  remove_discarded_files();
   if (!has_expired_segments() || is_closed_) return;
   const Offset start = get_deletable_end();
   parts_.maintenance_queue.enqueue_job(

@@ -47,6 +47,7 @@ class SegmentRetention {
 
  private:
   void remove_files_below(Offset limit);
+  void remove_discarded_files();
   void remove_expiry_markers(Offset max_offset);
 
   const SegmentParts& parts_;

@@ -41,6 +41,7 @@ class SegmentWriter {
   void discard_below(Offset offset);
   // Gives up the batches from offset on. The next write removes the files of names first.
   void discard_from(Offset offset, const std::vector<SegmentName>& names);
+  const std::vector<SegmentName>& get_discarded_names() const { return discarded_names_; }
   // The caller removes those files instead. No job may be in flight.
   std::vector<SegmentName> take_discarded_names() { return std::exchange(discarded_names_, {}); }
   // Runs task once the job in flight has ended.

@@ -332,6 +332,16 @@ TEST_F(CompactionTest, CorrectsABitFlipAndReportsTheFile) {
   EXPECT_EQ(read_log(), expected);
 }
 
+// Bug 4201. The records of an earlier transfer are discarded, and a full disk imports no others.
+TEST_F(CompactionTest, FreesDiscardedImportsWithoutAnotherWrite) {
+  append_updates(10, 10);
+  ASSERT_TRUE(backup.import_chunk(primary.read_chunk(Offset{0}).value()));
+  backup.get_store().discard_unapplied_records({});
+  backup.get_store().discard_records(Offset{100});
+  run_for(1s);
+  EXPECT_THAT(backup.list_files(), IsEmpty());
+}
+
 // Bug 1201. Release 1.6.0 has committed a file that ends inside another, and has deleted that one.
 TEST_F(CompactionTest, FailsOnlyTheReadsOfAnOverlappedFileThatIsDeleted) {
   append_updates(40, 40);
