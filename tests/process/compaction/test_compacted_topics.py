@@ -169,7 +169,8 @@ def test_dump_gives_compacted_records_no_producer(cluster, tmp_path):
     producer.begin_transaction()
     producer.produce("events", b"committed", b"a")
     producer.commit_transaction(60)
-    wait_until(lambda: list(cluster.directory.glob("node-1/data/*/16-0/segments/*.range")), "a pass")
+    wait_until(lambda: list(cluster.directory.glob("node-1/data/*/16-0/segments/*.range")),
+               "a pass")
     cluster.produce_lines("events", ["b:last"], "--key-separator", ":")
     [segments] = cluster.directory.glob("node-1/data/*/16-0/segments")
     wait_until(lambda: {int(path.name[:20]) for path in segments.glob("*.segment")} == {2},
