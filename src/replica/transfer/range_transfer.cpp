@@ -48,9 +48,8 @@ void RangeTransfer::copy_next_file(vsr::CommittedRanges ranges) {
   are_ranges_adopted_ = store_.adopt_donor_ranges(std::move(ranges));
   std::erase_if(files, [this](const RangeFile& file) { return store_.has_file(file); });
   if (!files.empty()) {
-    const vsr::OffsetRange stored = records_.get_stored_range();
-    const Offset replaced_end = std::min({files.front().start, donor_start_, stored.end});
-    if (replaced_end > stored.start) records_.discard_records(replaced_end);
+    const Offset replaced_end = std::min(files.front().start, donor_start_);
+    if (replaced_end > records_.get_stored_range().start) records_.discard_records(replaced_end);
   }
   if (const auto failure = std::exchange(failure_, std::nullopt);
       failure && std::ranges::count(files, failure->first) > 0)
