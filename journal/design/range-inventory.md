@@ -45,5 +45,6 @@ real processes, a member with 300 MB on a half-full disk catches up, and three r
 
 - A partition whose file no member has or can rebuild is not compacted further. The only ways past the gap are a consumer's seek, deleting the records up to its end, and salvage.
 - A replica that applies nothing and runs no transfer, such as a learner without space, keeps each offered file until it does either.
+- Seed 368 of `--small-disks` fails: a member fills its disk, which no compacted seed up to 1,000 does on 1.6.0. The last resort above is the likely cause, and it is not traced.
 - A boot deletes an empty learner's unfinished transfer without an archive, if another disk has the replica.
 - A transfer that lacks space on a disk that is not yet full is repeated ten times a second.

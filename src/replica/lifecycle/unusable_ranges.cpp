@@ -36,7 +36,7 @@ Result<Buffer> read_blocks(io::Disk& disk, const storage::RangeFileName& name,
   if (call.max_size == ReadRangeFile::kDamagedBytes)
     return storage::read_range_bytes(disk, name, position, kMaxReadSize);
   const std::size_t max_size = std::min<std::size_t>(call.max_size, kMaxReadSize);
-  const Buffer blocks = TRY(storage::read_range_blocks(disk, name, position, max_size)).bytes;
+  Buffer blocks = TRY(storage::read_range_blocks(disk, name, position, max_size)).bytes;
   if (!blocks.empty()) return blocks;
   return make_error(ErrorCode::kCorruption, ErrorCause::kDamagedRecords,
                     "its unusable replica cannot read the compacted offsets [{}, {})",

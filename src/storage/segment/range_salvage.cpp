@@ -46,20 +46,20 @@ Result<SalvagedRange> InventoryReader::read_range(io::Disk& disk, OffsetInterval
   const bool has_list = range.start < inventory_.compacted_end;
   const bool prefers_list = range.start < inventory_.segment_start;
   if (has_list && prefers_list) {
-    if (const SalvagedRange read = TRY(read_listed_file(disk, range.start)); is_readable(read))
+    if (SalvagedRange read = TRY(read_listed_file(disk, range.start)); is_readable(read))
       return read;
   }
   const Buffer batches = TRY(segments_.read_range(disk, range));
   const Offset first = batches.empty() ? range.end : BatchView(batches).get_base_offset();
   if (first == range.start) return SalvagedRange{.batches = batches};
   if (has_list && !prefers_list) {
-    if (const SalvagedRange read = TRY(read_listed_file(disk, range.start)); is_readable(read))
+    if (SalvagedRange read = TRY(read_listed_file(disk, range.start)); is_readable(read))
       return read;
   }
   for (const RangeFile& file : inventory_.stored_files) {
     if (file.start > range.start) damage_end = std::min(damage_end, file.start);
     if (file.start > range.start || file.end <= range.start) continue;
-    if (const SalvagedRange read = TRY(read_file(disk, file, range.start)); is_readable(read))
+    if (SalvagedRange read = TRY(read_file(disk, file, range.start)); is_readable(read))
       return read;
   }
   // A file can have ended this batch early, and then shows that its other records are removed.
