@@ -14,7 +14,7 @@ the routine one (bugs 2209 and 4216 to 4220). No late request may end, tear or j
 | Close librdkafka's data connections at an abort | Not built: every node would have to close them before the response. |
 | **Make librdkafka take the next epoch** | Chosen. From 2.0 it does so after `UNKNOWN_PRODUCER_ID` for an abort, and reports success. The epoch excludes late requests without any assumption. Eight producers ran about 2,200 transactions each in 30 s; before, they blocked after about 400. franz-go returns that error to the application. |
 | Prove a batch by the time of its registration's response, and the fence's age | Rejected by calculation. The marker precedes that response by a millisecond, which the margin for clock rates exceeds after 8 ms. |
-| **Read the fence's version before that response** | Chosen for KafkaJS and kafka-python. It needs no clock, and is the old refusal without the error. It needs one connection for both requests, which FindCoordinator arranges. |
+| **Read the fence's version before that response** | Chosen for KafkaJS and kafka-python. It needs no clock, and is the old refusal without the error. It needs one connection for both requests. FindCoordinator arranges that for kafka-python ([bug 4249](../bugs/bug-4249-failed-link-stalls-kafka-python.md)). For KafkaJS that was undone ([bug 4248](../bugs/bug-4248-kafkajs-commits-fail-in-mixed-cluster.md)). |
 | Resubmit a refused batch in the node | Rejected: it must keep the order of pipelined batches, and cannot make a request atomic. |
 | **Probe before a request's batches are submitted** | Chosen. The whole request can be refused, and a leader hint can be encoded. franz-go's transaction of 12 partitions after an abort fell from 45 s to 1.1 s. |
 | **Ages, for repetitions and handshakes** | Chosen where the intervals are long: franz-go's other partitions, and InitProducerId. |

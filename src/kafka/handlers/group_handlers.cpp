@@ -128,10 +128,8 @@ void find_coordinator(const CallPointer& call, const FindCoordinatorRequest& req
   const auto partition = locate_key(*call, Right::kDescribe, request.key);
   FindCoordinatorResponse response{.error =
                                        partition ? kCoordinatorNotAvailable : partition.error()};
-  if (const auto leader = partition
-                              ? backend.find_broker(choose_coordinator(
-                                    *call, *partition, request.key_type == kTransactionKeyType))
-                              : std::nullopt) {
+  if (const auto leader =
+          partition ? backend.find_broker(choose_coordinator(*call, *partition)) : std::nullopt) {
     const Broker broker = to_protocol_broker(*leader);
     response = {.node_id = broker.node_id, .host = broker.host, .port = broker.port};
   }

@@ -7,8 +7,6 @@ namespace {
 
 using namespace protocol;
 
-constexpr ApiVersion kKafkajsFindCoordinatorVersion = 2;
-
 Checksum identify_participant(GroupId participant, const ProducerQuery& query) {
   return kafka::identify_participant(participant, query.producer.producer_id, query.producer.epoch);
 }
@@ -35,20 +33,37 @@ void probe_participant(const Call& call, const ProducerQuery& query, GroupId par
       });
 }
 
+// Omits the brokers whose link to the primary of any coordinator partition may have failed, so the
+// result is the same for every key. Only for a replica does every node learn of that failure.
+std::vector<BrokerInfo> list_forwarding_brokers(ServerContext& context) {
+  std::vector<BrokerInfo> brokers = context.backend.list_brokers();
+  const std::uint32_t partition_count = context.backend.get_coordinator_partition_count();
+  for (std::uint32_t index = 0; index < partition_count; ++index) {
+    const PartitionInfo info = context.backend.describe_partition({kConsumerGroupTopic, index});
+    if (std::ranges::count(info.in_sync_replicas, info.leader) == 0) continue;
+    std::erase_if(brokers, [&](const BrokerInfo& broker) {
+      if (broker.node == context.options.node_id &&
+          context.migration.get_avoided_nodes().contains(info.leader))
+        return true;
+      return std::ranges::count(info.replicas, broker.node) > 0 &&
+             std::ranges::count(info.in_sync_replicas, broker.node) == 0;
+    });
+  }
+  return brokers;
+}
+
 }  // namespace
 
-NodeId choose_coordinator(const Call& call, GroupId partition, bool is_for_transaction) {
+NodeId choose_coordinator(const Call& call, GroupId partition) {
   ServerContext& context = call.context;
   const NodeId leader =
       context.migration.choose_leader(context.backend.describe_partition(partition));
-  const bool may_be_kafkajs = is_for_transaction &&
-                              call.frame.version == kKafkajsFindCoordinatorVersion &&
-                              !call.get_connection().get_hints().has_software_name();
-  if (!may_be_kafkajs && !is_kafka_python_producer(call.frame.client_id)) return leader;
   // Without a primary, the client must get an error that it retries.
-  if (!context.backend.find_broker(leader)) return leader;
-  return context.migration.choose_single_leader(context.backend.list_brokers(),
-                                                call.frame.client_id);
+  if (!is_kafka_python_producer(call.frame.client_id) || !context.backend.find_broker(leader))
+    return leader;
+  const std::vector<BrokerInfo> brokers = list_forwarding_brokers(context);
+  return brokers.empty() ? leader
+                         : context.migration.choose_single_leader(brokers, call.frame.client_id);
 }
 
 void prove_participants(const CallPointer& call, const AddParticipantsQuery& query,

@@ -7,9 +7,10 @@
 // if both use one connection.
 namespace vrlog::kafka {
 
-// Returns the node that FindCoordinator names for partition. For those clients it is the one that
-// also gets their requests for participants.
-NodeId choose_coordinator(const Call& call, GroupId partition, bool is_for_transaction);
+// Returns the node that FindCoordinator names for partition. A kafka-python producer gets one node
+// for its transactional ID and its groups. KafkaJS asks any node before each request, so it must
+// get the node that release 1.6.0 names.
+NodeId choose_coordinator(const Call& call, GroupId partition);
 // Reads the fences of the participants of query, whose result is error, and then runs
 // send_response.
 void prove_participants(const CallPointer& call, const AddParticipantsQuery& query,

@@ -154,9 +154,15 @@ TransactionResponse TransactionCoordinator::start_epoch(const InitQuery& query) 
 void TransactionCoordinator::handle_query(const InitQuery& query, Requester& requester) {
   if (const TransactionResponse refusal = start_epoch(query); refusal.error != kNoError)
     return owner_.replies.add_response(requester, refusal);
-  respond_after_decisions(
-      query.transactional_id, requester,
-      TransactionResponse{.producer = find_record(query.transactional_id)->get_producer()});
+  const TransactionRecord& record = *find_record(query.transactional_id);
+  const TransactionResponse response{.producer = record.get_producer()};
+  // A producer that renews its epoch between two transactions may begin the next one, as it could
+  // in the old epoch. librdkafka does that in each abort.
+  const bool has_aborted =
+      !record.decisions.empty() && record.decisions.back().next_epoch == record.position.epoch;
+  if (query.producer.producer_id == record.producer_id && !has_aborted)
+    return owner_.replies.add_response(requester, response);
+  respond_after_decisions(query.transactional_id, requester, response);
 }
 
 void TransactionCoordinator::handle_query(const AddParticipantsQuery& query, Requester& requester) {

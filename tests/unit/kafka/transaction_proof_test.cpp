@@ -28,6 +28,21 @@ class TransactionProofs : public Transactions {
     return connection.call_broker(connection.make_end(false), kLibrdkafkaEndVersion).error;
   }
 
+  // Returns the nodes that FindCoordinator names to 16 clients whose IDs start with prefix.
+  std::set<std::int32_t> find_coordinators(std::string_view prefix, std::int8_t key_type) {
+    std::set<std::int32_t> node_ids;
+    for (int index = 0; index < 16; ++index) {
+      reader.client_id = fmt::format("{}{}", prefix, index);
+      node_ids.insert(reader.call_broker(FindCoordinatorRequest{"key", key_type}, 2).node_id);
+    }
+    return node_ids;
+  }
+
+  void set_coordinator_replicas(const PartitionInfo& info) {
+    for (std::uint32_t index = 0; index < backend.coordinator_partition_count; ++index)
+      backend.partitions[{kConsumerGroupTopic, index}] = info;
+  }
+
   const std::vector<KafkaError> successes{kNoError, kNoError};
 };
 
@@ -110,6 +125,27 @@ TEST_F(TransactionProofs, LibrdkafkaIsAskedOnceToReconnectAfterATakeover) {
   EXPECT_EQ(abort_as_librdkafka(producer), kNoError);
 }
 
+// Bug 4250.
+TEST_F(TransactionProofs, RenewalAfterAnAbortAwaitsNoParticipant) {
+  producer.call_broker(ApiVersionsRequest{"librdkafka", "2.0.2"});
+  ASSERT_EQ(producer.write_record(0, "aborted"), kNoError);
+  const ProduceRequest late_batch = successor.make_batch(0, "late");
+  router.held_groups = {get_partition(0)};
+  ASSERT_EQ(abort_as_librdkafka(producer), kUnknownProducerId);
+  ASSERT_EQ(producer.initialize_producer(/*is_renewal=*/true), kNoError);
+  ASSERT_EQ(producer.write_record(1, "a"), kNoError);
+  ASSERT_EQ(producer.commit_transaction(), kNoError);
+  EXPECT_EQ(read_committed(1), Values{"a"});
+
+  // The next registration overtakes the abort.
+  router.held_groups.clear();
+  ASSERT_EQ(producer.write_record(0, "b"), kNoError);
+  EXPECT_EQ(successor.send_once(late_batch), kInvalidProducerEpoch);
+  router.release_requests();
+  ASSERT_EQ(producer.commit_transaction(), kNoError);
+  EXPECT_EQ(read_committed(0), Values{"b"});
+}
+
 // The refusal of that batch is what can block the client's next abort.
 TEST_F(TransactionProofs, OldLibrdkafkaNeedsNoRetryAfterAnAbort) {
   producer.call_broker(ApiVersionsRequest{"librdkafka", "1.9.2"});
@@ -152,6 +188,17 @@ TEST_F(TransactionProofs, RefusalOfFranzGoHasALeaderHintAndItsRepetitionProvesOt
   add_both(successor);
   world.run_for(1s);
   EXPECT_EQ(producer.send_once(producer.make_batch(1, "late")), kNotLeaderOrFollower);
+}
+
+TEST_F(TransactionProofs, RefusalOfFranzGoHasALeaderHintAfterATakeover) {
+  producer.call_broker(ApiVersionsRequest{"kgo", "1.22.5"});
+  run_takeover();
+  ASSERT_EQ(producer.write_record(0, "first"), kNoError);
+  ASSERT_EQ(producer.abort_transaction(), kNoError);
+  add_both(producer);
+  const ProduceResponse refusal = producer.call_broker(producer.make_batch(0, "a"));
+  ASSERT_NE(get_first_partition(refusal).error, kNoError);
+  expect_known_bug(4251, [&] { EXPECT_TRUE(get_first_partition(refusal).current_leader); });
 }
 
 // Bug 4218.
@@ -197,6 +244,24 @@ TEST_F(TransactionProofs, RegistrationProvesTheOffsetsOfItsConnection) {
   EXPECT_EQ(producer.retry_count, 0);
   world.run_for(5ms);
   EXPECT_EQ(fetch_offset().offset, 6);
+}
+
+// Bug 4248.
+TEST_F(TransactionProofs, KafkajsGetsThePrimaryAsItsCoordinator) {
+  set_coordinator_replicas({NodeId(2), {}, {NodeId(1), NodeId(2)}, {NodeId(1), NodeId(2)}});
+  EXPECT_EQ(find_coordinators("kafkajs-", 1), std::set{2});
+}
+
+// Bug 4249.
+TEST_F(TransactionProofs, KafkaPythonGetsNoCoordinatorThatCannotReachThePrimary) {
+  const auto expect_coordinators = [this](const std::set<std::int32_t>& node_ids) {
+    EXPECT_EQ(find_coordinators("kafka-python-producer-", 0), node_ids);
+    EXPECT_EQ(find_coordinators("kafka-python-producer-", 1), node_ids);
+  };
+  set_coordinator_replicas({NodeId(1), {}, {NodeId(1), NodeId(2)}, {NodeId(1), NodeId(2)}});
+  expect_coordinators({1, 2});
+  set_coordinator_replicas({NodeId(1), {}, {NodeId(1), NodeId(2)}, {NodeId(1)}});
+  expect_coordinators({1});
 }
 
 }  // namespace
