@@ -28,7 +28,7 @@ ClientLiveness::Verdict ClientLiveness::check_client() {
       connected_time_.value_or(MonotonicTime(*connection_.get_session().connect_time_ms * 1ms));
   const Duration delay =
       connected_time_ ? std::max(arrival.silence.get_duration(), arrival.backlog.get_duration())
-                      : now - start_time;
+                      : now - contact_time_;
   if (delay >= kMinAbandonmentDelay) {
     if (has_client_left()) return Verdict::kLeft;
     const ProducerArrivals& arrivals = *context_.options.producer_arrivals;

@@ -20,6 +20,9 @@ class ClientLiveness final : public vsr::RequesterConnection {
   ClientLiveness(ServerContext& context, Connection& connection)
       : context_(context), connection_(connection) {}
 
+  // The delay of the first batch counts from time. That is the start of a new connection, or the
+  // last output of one that comes from another process or event loop.
+  void set_contact_time(MonotonicTime time) { contact_time_ = time; }
   bool has_client_left() override;
   // Precedes each request that has batches without idempotence, and a response.
   Verdict check_client();
@@ -40,6 +43,7 @@ class ClientLiveness final : public vsr::RequesterConnection {
   // No connection that began to append before this time replaces this one. Absent before the first
   // batch.
   std::optional<MonotonicTime> connected_time_;
+  MonotonicTime contact_time_;
   MonotonicTime probe_time_ = MonotonicTime::min();
   // The coarse time of the last system call of has_client_left.
   MonotonicTime close_check_time_ = MonotonicTime::min();

@@ -61,10 +61,11 @@ Connection::Connection(std::uint64_t id, ServerContext& context, ConnectionOwner
       input_delays_(state.input_delays),
       hints_(std::move(state.hints).value_or(ClientHints(context, session_, accept_time_))) {
   hints_.set_owners(context, session_);
-  if (!session_.connect_time_ms) {
-    session_.connect_time_ms =
-        (accept_time_ - stream_->measure_connection_age()).time_since_epoch() / 1ms;
-  }
+  // For a socket from another process or event loop, the age counts from its last output.
+  const Duration age = stream_->measure_connection_age();
+  if (!session_.connect_time_ms)
+    session_.connect_time_ms = (accept_time_ - age).time_since_epoch() / 1ms;
+  pipeline_.set_contact_time(context.loop.get_monotonic_time() - age);
   if (state.fetch_session) get_fetch_waits().get_session() = std::move(state.fetch_session);
   if (!is_authenticated()) schedule_timeout_check();
   for (const auto& [partition, token] : session_.fencing_tokens)
@@ -466,7 +467,7 @@ void Connection::start_export() {
   is_exporting_ = true;
   drop_abandoned_input();
   if (call_) call_->export_start_time = context_.loop.get_monotonic_time();
-  if (pipeline_.is_validating()) session_.unanswered_request = pipeline_.cancel_validation();
+  if (pipeline_.can_export_request()) session_.unanswered_request = pipeline_.cancel_validation();
   if (call_ && call_->is_repeatable) {
     hit_probe<"kafka.waiting_request_exported">();
     session_.unanswered_request = call_->frame.bytes;

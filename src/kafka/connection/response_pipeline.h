@@ -47,7 +47,10 @@ class ResponsePipeline {
   Buffer cancel_validation();
   // The same, or it is waiting for a probe of its client.
   bool is_holding_request() const { return is_validating() || liveness_.is_probing(); }
+  // Whether a successor can answer that request. It would repeat the byte of a probe.
+  bool can_export_request() const { return is_validating() && !is_first_byte_sent_; }
   void cancel_probe() { liveness_.cancel_probe(); }
+  void set_contact_time(MonotonicTime time) { liveness_.set_contact_time(time); }
   bool is_full() const;
   // Whether there has been a Produce request, and the latest one had acks other than 0.
   bool expects_responses() const { return expects_responses_; }
