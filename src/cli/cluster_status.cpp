@@ -145,7 +145,8 @@ void print_cluster_status(const Json& status) {
       !nodes.empty()) {
     fmt::print(
         "Groups wait for an absent member. Start it, or, if none of these disks was restored or "
-        "cloned, run this with the same --admin:\n  vrlog node attest-disk {}\n",
+        "cloned, run this with the same --admin (and --stopped-node ID if that member's machine is "
+        "off):\n  vrlog node attest-disk {}\n",
         fmt::join(nodes, " "));
   }
 }

@@ -216,14 +216,22 @@ Result<> check_attestation(const Json& result) {
 AdminCommand make_attest_command() {
   Option node_ids = make_positional("ID", "The nodes.", ValueType::kPositive);
   node_ids.is_list = true;
-  return {.operation = "node.attest_disk",
-          .description =
-              "State that the disks of running nodes were not restored or rolled back, so "
-              "that their groups serve without an absent member. If one was, acknowledged "
-              "records can be lost.",
-          .parameters = {{"node_ids", node_ids}},
-          .print_text = print_attestation,
-          .check_response = check_attestation};
+  return {
+      .operation = "node.attest_disk",
+      .description =
+          "State that the disks of running nodes were not restored or rolled back, so "
+          "that their groups serve without an absent member. If one was, acknowledged "
+          "records can be lost.",
+      .parameters =
+          {{"node_ids", node_ids},
+           {"stopped_node_ids",
+            make_list("--stopped-node",
+                      "State that the machine of this absent node is off, or that its process has "
+                      "ended, so that the command does not wait for its lease. If it is only "
+                      "paused or cut off, a later restore of an attested disk can lose records.",
+                      ValueType::kPositive)}},
+      .print_text = print_attestation,
+      .check_response = check_attestation};
 }
 
 // An orchestrator stops the node after any exit, so only the timeout ends an outage of the nodes.

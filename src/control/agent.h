@@ -74,7 +74,8 @@ class AgentHost {
   // must mark its directory as restored and boot again. The Agent does nothing more.
   virtual void handle_disk_rollback(const std::string& reason) = 0;
   // An operator states that this node's disk was not rolled back.
-  virtual void attest_disk(Function<void(Result<>)> on_done) = 0;
+  virtual void attest_disk(const std::vector<NodeId>& stopped_nodes,
+                           Function<void(Result<>)> on_done) = 0;
   // Returns the generations of other nodes' disks that this node has stored, as JSON text.
   virtual Result<std::string> report_peer_generations() = 0;
   // Merges the recent load of nodes, which include this one, into JSON text.
@@ -201,7 +202,8 @@ class Agent {
   // on_done may run inside the call.
   virtual void request_readiness_blocker(Function<void(Result<std::string>)> on_done) = 0;
   // Calls AgentHost::attest_disk on node, which may be this one. It needs no control quorum.
-  virtual void request_attestation(NodeId node, Function<void(Result<>)> on_done) = 0;
+  virtual void request_attestation(NodeId node, const std::vector<NodeId>& stopped_nodes,
+                                   Function<void(Result<>)> on_done) = 0;
   // Calls AgentHost::report_peer_generations on node. It needs no control quorum.
   virtual void request_peer_generations(NodeId node,
                                         Function<void(Result<std::string>)> on_done) = 0;

@@ -587,11 +587,13 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     });
   }
 
-  void attest_disk(Function<void(Result<>)> on_done) override {
+  void attest_disk(const std::vector<NodeId>& stopped_nodes,
+                   Function<void(Result<>)> on_done) override {
     if (const Result<> started = agent_->check_identity_verified(); !started)
       return on_done(started);
     if (const Result<> owned = check_storage_owned(); !owned) return on_done(owned);
-    attest_local_disk(shards_, peer_generations_->get_generations(), std::move(on_done));
+    attest_local_disk(shards_, *agent_, peer_generations_->get_generations(), stopped_nodes,
+                      std::move(on_done));
   }
 
   Result<std::string> report_peer_generations() override {

@@ -184,6 +184,65 @@ TEST_P(SilentPartner, CoversNoRestoredDiskAfterAnAttestation) {
 
 INSTANTIATE_TEST_SUITE_P(EndedPairing, SilentPartner, testing::Bool());
 
+// Bug 1233. A proxy without its backend accepts each connection and closes it.
+TEST(EndedPairing, WaitsForTheLeaseOfAPartnerWhoseAddressClosesConnections) {
+  FaultCluster cluster;
+  cluster.kill_nodes({3});
+  cluster.run_for(1min);
+  cluster.kill_nodes({1});
+  auto& node = cluster.get_node(1);
+  const auto listener = node.machine.start_process().get_loop().get_network().listen_on(
+      node.options.peer_advertised_address, io::StreamKind::kPeer, [](auto /*socket*/) {});
+  ASSERT_TRUE(listener);
+  cluster.start_nodes({3});
+  cluster.run_for(15s);
+  EXPECT_THAT(cluster.call_admin(2, "node.attest_disk", {{"node_ids", {2}}}).dump(),
+              testing::HasSubstr("node 1 is silent"));
+}
+
+// Bug 4243. Node 3 passes the statement on.
+TEST(EndedPairing, NeedsNoLeaseToExpireBesideAPartnerThatIsStatedToBeStopped) {
+  FaultCluster cluster;
+  cluster.kill_nodes({3});
+  cluster.run_for(1min);
+  cluster.power_off_nodes({1});
+  cluster.start_nodes({3});
+  cluster.run_for(15s);
+  const auto attest_node_2 = [&](int stopped_node) {
+    return cluster.try_admin(3, "node.attest_disk",
+                             {{"node_ids", {2}}, {"stopped_node_ids", {stopped_node}}});
+  };
+  EXPECT_FALSE(attest_node_2(2));
+  EXPECT_THAT(attest_node_2(3).value().dump(), testing::HasSubstr("--stopped-node 1"));
+  EXPECT_EQ(attest_node_2(1).value().at("failures"), Json::array());
+  EXPECT_TRUE(is_serving(cluster, 2));
+}
+
+// Bug 4243.
+TEST(CleanShutdown, OfAllMachinesNeedsNoLeaseToExpireIfTheAbsentOneIsStatedToBeStopped) {
+  FaultCluster cluster;
+  cluster.kill_nodes({1, 2, 3});
+  for (const int node : {1, 2, 3}) ASSERT_TRUE(save_witness(cluster, node));
+  cluster.power_off_nodes({1, 2, 3});
+  cluster.start_nodes({1, 2});
+  ASSERT_FALSE(is_serving(cluster, 1));
+  EXPECT_THAT(cluster.call_admin(1, "node.attest_disk", {{"node_ids", {1, 2}}}).dump(),
+              testing::HasSubstr("--stopped-node 3"));
+  cluster.call_admin(1, "node.attest_disk", {{"node_ids", {1, 2}}, {"stopped_node_ids", {3}}});
+  EXPECT_TRUE(is_serving(cluster, 1));
+}
+
+TEST(RebootAfterLongAbsence, SurvivesARestartOfThePartnersProcess) {
+  FaultCluster cluster;
+  cluster.kill_nodes({3});
+  cluster.run_for(1min);
+  cluster.power_off_nodes({2});
+  cluster.kill_nodes({1});
+  cluster.start_nodes({1, 2});
+  const bool is_available = is_serving(cluster, 1);
+  expect_known_bug(4243, [&] { EXPECT_TRUE(is_available); });
+}
+
 TEST(EndedPairing, NeedsNoLeaseToExpireBesideAWipedPartner) {
   FaultCluster cluster;
   cluster.kill_nodes({3});

@@ -163,9 +163,12 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
                  });
   }
 
-  void request_attestation(NodeId node, Function<void(Result<>)> on_done) override {
+  void request_attestation(NodeId node, const std::vector<NodeId>& stopped_nodes,
+                           Function<void(Result<>)> on_done) override {
     transport_.call_node<Acknowledgement>(
-        node, AdminRequest{.operation = std::string(kAttestationOperation)},
+        node,
+        AdminRequest{.operation = std::string(kAttestationOperation),
+                     .arguments_json = serialize_json({{"node_ids", stopped_nodes}})},
         context_.options.control.admin_timeout,
         [on_done = std::move(on_done)](const Result<Acknowledgement>& reply) mutable {
           on_done(reply ? Result<>() : tl::make_unexpected(reply.error()));
@@ -348,9 +351,15 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
 
   void handle_call(Sender caller, const AdminRequest& request, ReplyCallback on_reply) {
     if (request.operation == kAttestationOperation) {
-      context_.host.attest_disk([on_reply = std::move(on_reply)](const Result<>& result) mutable {
-        on_reply(result ? ReplyBody(Acknowledgement{}) : make_failure(result.error()));
-      });
+      // Release 1.6.0 sends no arguments, and ignores them.
+      const Result<std::vector<NodeId>> stopped_nodes =
+          request.arguments_json.empty() ? std::vector<NodeId>()
+                                         : parse_node_ids(request.arguments_json);
+      if (!stopped_nodes) return on_reply(make_failure(stopped_nodes.error()));
+      context_.host.attest_disk(
+          *stopped_nodes, [on_reply = std::move(on_reply)](const Result<>& result) mutable {
+            on_reply(result ? ReplyBody(Acknowledgement{}) : make_failure(result.error()));
+          });
     } else if (request.operation == kGenerationsOperation) {
       const Result<std::string> report = context_.host.report_peer_generations();
       on_reply(report ? ReplyBody(AdminReply{.result_json = *report})

@@ -5,64 +5,35 @@
 #include "base/log.h"
 #include "control/admin/arguments.h"
 #include "control/text.h"
+#include "node/freshness/lease_holders.h"
 
 namespace vrlog::node {
 namespace {
 
-Result<std::vector<NodeId>> parse_node_ids(const nlohmann::json& json) {
-  const auto arguments = TRY(control::Arguments::parse_object(json, "node_ids"));
+struct AttestationArguments {
+  std::vector<NodeId> nodes;
+  std::vector<NodeId> stopped_nodes;
+};
+
+Result<AttestationArguments> parse_arguments(const nlohmann::json& json) {
+  const auto arguments = TRY(control::Arguments::parse_object(json, "node_ids stopped_node_ids"));
   // Each node that cannot be reached costs one pass over all pending calls.
   constexpr std::size_t kMaxNodeCount = 2000;
-  std::vector<NodeId> nodes = TRY(arguments.get_value<std::vector<NodeId>>("node_ids"));
-  if (nodes.size() <= kMaxNodeCount) return nodes;
-  return make_error(ErrorCode::kInvalidArgument, "node_ids has {} elements; the limit is {}",
-                    nodes.size(), kMaxNodeCount);
-}
-
-// A node is asked to connect several times a second.
-bool has_process_ended(const Shard& shard, NodeId node) {
-  constexpr Duration kMaxRefusalAge = 2s;
-  const ClusterView& view = shard.get_view();
-  const auto refusal = view.refusal_times.find(node);
-  return refusal != view.refusal_times.end() && view.reset_times.contains(node) &&
-         shard.get_loop().get_monotonic_time() - refusal->second <= kMaxRefusalAge;
-}
-
-// A connection to a node that is paused or cut off ends before the replica timeout.
-bool has_replica_ended(Shard& shard, const vsr::Replica& protocol, NodeId node) {
-  return has_process_ended(shard, node) ||
-         (protocol.has_peer_timed_out(node) &&
-          shard.get_network().is_connected(node, net::Lane::kReplication));
-}
-
-// An absent member that is only paused or cut off does not learn of the attestation. Until its
-// lease expires, it would vouch for a snapshot of this disk from before it.
-Result<> check_leases_expired(Shard& shard) {
-  const ShardReplicas& replicas = *shard.get_replicas();
-  const MonotonicTime now = shard.get_loop().get_monotonic_time();
-  std::pair<Duration, NodeId> longest;
-  replicas.for_each_replica([&](const replica::HostedReplica& replica) {
-    const vsr::Replica& protocol = replica.get_protocol();
-    const auto add_lease = [&](Duration duration, NodeId node) {
-      if (!has_replica_ended(shard, protocol, node)) longest = std::max(longest, {duration, node});
-    };
-    add_lease(protocol.get_remaining_cover_duration(now),
-              protocol.get_durable_state().pairing.partner);
-    if (replica.get_group() != kControlGroup || !protocol.needs_freshness_proof() ||
-        protocol.get_membership().members.size() != 3)
-      return;
-    for (const format::Member& member : protocol.get_membership().members) {
-      if (member.node != shard.get_options().node_id &&
-          !protocol.has_reported_since_boot(member.node))
-        add_lease(replicas.get_remaining_saved_proof_duration(), member.node);
-    }
-  });
-  if (longest.first == Duration::zero()) return {};
-  return make_error(ErrorCode::kFailedPrecondition,
-                    "node {0} is silent, and if it still runs, it can vouch for an older copy of "
-                    "this disk for {1} s more; repeat the command then, or once node {0} refuses "
-                    "connections because its process has ended",
-                    longest.second, std::chrono::ceil<std::chrono::seconds>(longest.first).count());
+  AttestationArguments parsed;
+  parsed.nodes = TRY(arguments.get_value<std::vector<NodeId>>("node_ids"));
+  parsed.stopped_nodes = TRY(arguments.get_value<std::vector<NodeId>>("stopped_node_ids", {}));
+  for (const auto& [name, count] : {std::pair("node_ids", parsed.nodes.size()),
+                                    std::pair("stopped_node_ids", parsed.stopped_nodes.size())}) {
+    if (count <= kMaxNodeCount) continue;
+    return make_error(ErrorCode::kInvalidArgument, "{} has {} elements; the limit is {}", name,
+                      count, kMaxNodeCount);
+  }
+  for (const NodeId node : parsed.stopped_nodes) {
+    if (std::ranges::count(parsed.nodes, node) == 0) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "node {} is in both node_ids and stopped_node_ids", node);
+  }
+  return parsed;
 }
 
 Result<> check_attestable(const PeerGenerations& generations, Shard& shard) {
@@ -80,7 +51,7 @@ Result<> check_attestable(const PeerGenerations& generations, Shard& shard) {
                       "its disk was restored from an older state; start the other members of its "
                       "groups, from which it recovers");
   }
-  if (unmerged_nodes.empty()) return check_leases_expired(shard);
+  if (unmerged_nodes.empty()) return {};
   return make_error(ErrorCode::kFailedPrecondition,
                     "it has lost peer-generations.frame and needs the copies of nodes [{}]; start "
                     "those, or, if no disk of any member was cloned or "
@@ -100,8 +71,8 @@ void attest_shard(Shard& shard, Task on_done) {
 
 void attest_disks(control::Agent& agent, const nlohmann::json& arguments,
                   control::Agent::AdminCallback on_done) {
-  const Result<std::vector<NodeId>> nodes = parse_node_ids(arguments);
-  if (!nodes) return on_done(tl::make_unexpected(nodes.error()));
+  const Result<AttestationArguments> parsed = parse_arguments(arguments);
+  if (!parsed) return on_done(tl::make_unexpected(parsed.error()));
   auto results = std::make_shared<std::map<NodeId, Result<>>>();
   const Completion completion([results, on_done = std::move(on_done)]() mutable {
     auto attested_nodes = nlohmann::json::array();
@@ -115,9 +86,10 @@ void attest_disks(control::Agent& agent, const nlohmann::json& arguments,
     }
     on_done(nlohmann::json{{"attested_nodes", attested_nodes}, {"failures", failures}});
   });
-  for (const NodeId node : *nodes) {
+  for (const NodeId node : parsed->nodes) {
     agent.request_attestation(
-        node, [results, node, on_part_done = completion.add_part()](Result<> result) mutable {
+        node, parsed->stopped_nodes,
+        [results, node, on_part_done = completion.add_part()](Result<> result) mutable {
           results->emplace(node, std::move(result));
           on_part_done();
         });
@@ -125,17 +97,27 @@ void attest_disks(control::Agent& agent, const nlohmann::json& arguments,
   completion.seal_parts();
 }
 
-void attest_local_disk(const ShardSet& shards, const PeerGenerations& generations,
+void attest_local_disk(const ShardSet& shards, const control::Agent& agent,
+                       const PeerGenerations& generations, const std::vector<NodeId>& stopped_nodes,
                        Function<void(Result<>)> on_done) {
-  shards.query_all(
-      std::bind_front(&check_attestable, generations),
-      [&shards, on_done = std::move(on_done)](const std::vector<Result<>>& results) mutable {
-        for (const Result<>& result : results) {
-          if (!result) return on_done(result);
-        }
-        log_warning("event=disk_attested");
-        shards.run_on_all(&attest_shard, [on_done = std::move(on_done)]() mutable { on_done({}); });
-      });
+  auto check_and_attest = [&shards, generations,
+                           on_done = std::move(on_done)](std::set<NodeId> ended_nodes) mutable {
+    shards.query_all(
+        [generations, ended_nodes = std::move(ended_nodes)](Shard& shard) -> Result<> {
+          TRY(check_attestable(generations, shard));
+          return check_leases_expired(shard, ended_nodes);
+        },
+        [&shards, on_done = std::move(on_done)](const std::vector<Result<>>& results) mutable {
+          for (const Result<>& result : results) {
+            if (!result) return on_done(result);
+          }
+          log_warning("event=disk_attested");
+          shards.run_on_all(&attest_shard,
+                            [on_done = std::move(on_done)]() mutable { on_done({}); });
+        });
+  };
+  find_ended_lease_holders(shards, agent, {stopped_nodes.begin(), stopped_nodes.end()},
+                           std::move(check_and_attest));
 }
 
 }  // namespace vrlog::node

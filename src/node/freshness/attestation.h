@@ -13,7 +13,10 @@ void attest_disks(control::Agent& agent, const nlohmann::json& arguments,
 
 // Makes every replica of this process fresh. It changes nothing if any is known to be restored,
 // may have forgotten the clone of another member, or has an absent member with a running lease.
-void attest_local_disk(const ShardSet& shards, const PeerGenerations& generations,
+// The operator has stated that the processes of stopped_nodes have ended, and with them their
+// leases.
+void attest_local_disk(const ShardSet& shards, const control::Agent& agent,
+                       const PeerGenerations& generations, const std::vector<NodeId>& stopped_nodes,
                        Function<void(Result<>)> on_done);
 
 }  // namespace vrlog::node

@@ -41,7 +41,10 @@ class FakeHost final : public AgentHost, public net::PeerHost {
   void report_load(const std::vector<NodeId>& /*nodes*/,
                    Function<void(std::string)> /*on_done*/) override {}
   Result<std::string> report_peer_generations() override { return {}; }
-  void attest_disk(Function<void(Result<>)> on_done) override { on_done({}); }
+  void attest_disk(const std::vector<NodeId>& /*stopped_nodes*/,
+                   Function<void(Result<>)> on_done) override {
+    on_done({});
+  }
   void handle_disk_rollback(const std::string& reason) override { FAIL() << reason; }
 
   std::optional<io::Address> find_peer_address(NodeId /*node*/) override { return std::nullopt; }
