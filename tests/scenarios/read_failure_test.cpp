@@ -78,6 +78,15 @@ TEST_F(ReadFailure, OfABrieflySlowDiskChangesNothing) {
     EXPECT_EQ(cluster.find_replica(4).at(field), replica.at(field));
 }
 
+// Bug 5232.
+TEST_F(ReadFailure, OfEveryDiskChangesNoView) {
+  const Json view = cluster.find_replica(4).at("view");
+  for (const int node : {4, 5, 6}) cluster.get_node(node).machine.stall_disk(3s);
+  expect_records_within(4s);
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.find_replica(4).at("view"), view);
+}
+
 // Bug 4207.
 TEST_F(ReadFailure, OfADeadDiskFailsThatDisk) {
   make_segments_unopenable();

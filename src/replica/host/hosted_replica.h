@@ -42,6 +42,9 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   // Returns whether no client waits for the effect of heartbeat.
   bool can_delay_heartbeat(NodeId sender, const vsr::Heartbeat& heartbeat) const;
   void handle_tick(MonotonicTime now);
+  // A primary without a pending write proposes a kBarrier entry, which shows the protocol which
+  // members' disks are stalled.
+  void probe_member_disks();
   // The work of every second tick.
   void run_periodic_tasks(MonotonicTime now);
   // An active replica gets ticks and sends heartbeats. schedule_advance makes it one.

@@ -98,12 +98,17 @@ void HostedReplica::expire_requests(MonotonicTime now) {
 // queue. A kBarrier entry bypasses that backlog.
 void HostedReplica::probe_stalled_disk(MonotonicTime now) {
   const bool is_waiting = !admission_.get_requests().empty() || has_refused_proposal_;
-  if (is_waiting && wal_sequences_.empty() && lifecycle_ == Lifecycle::kServing && is_leading() &&
-      leading_view_ == replica_.get_leading_view() && replica_.can_propose() &&
-      context_.store.is_backlogged(group_) &&
+  if (is_waiting && context_.store.is_backlogged(group_) &&
       context_.store.has_write_older_than(now - context_.options.replica.failure_timeout)) {
-    propose_entry(format::EntryKind::kBarrier, {}, 0, nullptr);
+    probe_member_disks();
   }
+}
+
+void HostedReplica::probe_member_disks() {
+  if (!wal_sequences_.empty() || lifecycle_ != Lifecycle::kServing || !is_leading() ||
+      leading_view_ != replica_.get_leading_view() || !replica_.can_propose())
+    return;
+  propose_entry(format::EntryKind::kBarrier, {}, 0, nullptr);
 }
 
 bool HostedReplica::has_proposal_space() const {

@@ -23,13 +23,21 @@ void ReplicaSet::start_test_write_if_needed(MonotonicTime now) {
   store_.start_test_write();
 }
 
-// The protocol detects a stall only by a replica's own writes, which a reader does not cause.
+// The protocol detects a stall only by a replica's own writes, which a reader does not cause. If
+// writes wait too, an entry lets it hand over, but only to a member whose disk is not stalled.
 void ReplicaSet::update_unreadable_groups(MonotonicTime now) {
   const storage::ReadMonitor& reads = segment_cache_.get_read_monitor();
   const Duration timeout = context_.options.replica.failure_timeout;
   std::set<GroupId> groups = reads.list_failing_groups();
-  if (reads.has_stalled_read() || store_.has_write_older_than(now - timeout))
+  if (store_.has_write_older_than(now - (timeout / 2))) {
+    for (const GroupId group : reads.list_groups_with_read_older_than(timeout)) {
+      const auto found = running_.find(group);
+      if (found != running_.end()) found->second.slot->replica->probe_member_disks();
+      if (unreadable_groups_.contains(group)) groups.insert(group);
+    }
+  } else if (reads.has_stalled_read()) {
     groups.merge(reads.list_groups_with_read_older_than(timeout));
+  }
   std::vector<GroupId> changed_groups;
   std::ranges::set_symmetric_difference(unreadable_groups_, groups,
                                         std::back_inserter(changed_groups));
