@@ -158,6 +158,22 @@ TEST_F(Compaction, RepairsADifferentFileOnEachMember) {
   expect_identical_files({1, 2, 3});
 }
 
+// Bug 2234. Opening a directory as a file fails with an I/O error.
+TEST_F(Compaction, ReportsAFileThatThePrimaryCannotOpen) {
+  append_keys(1, 10);
+  cluster.run_for(10s);
+  append_texts(1, {"last=1"});
+  cluster.run_for(10s);
+  const Values expected = read_log(1);
+  const std::string path = read_range_files(1).begin()->first;
+  cluster.get_files(1).remove_tree(path);
+  cluster.get_files(1).create_directories(path + "/entry");
+  EXPECT_EQ(read_log(2), expected);
+  cluster.run_for(1min);
+  EXPECT_THAT(cluster.call_admin(1, "cluster.status").dump(),
+              testing::HasSubstr("not repaired yet"));
+}
+
 TEST_F(Compaction, ReportsARangeThatEveryMemberHasLost) {
   append_keys(1, 10);
   cluster.run_for(10s);

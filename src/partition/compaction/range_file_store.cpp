@@ -160,6 +160,7 @@ Error RangeFileStore::report_damage(const RangeFile& file) {
 Result<Buffer> RangeFileStore::accept_read(const RangeFile& file, Result<RangeFileRead> read) {
   cache_.get_read_monitor().record_result(group_, read);
   RangeFileRead result = TRY(std::move(read));
+  if (result.is_unopenable) cache_.get_read_monitor().record_error(group_);
   if (result.is_damaged) {
     Error error = report_damage(file);
     if (result.bytes.empty()) return tl::make_unexpected(std::move(error));

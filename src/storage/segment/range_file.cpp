@@ -9,6 +9,7 @@
 #include "base/checksum.h"
 #include "storage/files.h"
 #include "storage/replica_files.h"
+#include "storage/segment/unopenable_file.h"
 
 namespace vrlog::storage {
 namespace {
@@ -96,6 +97,12 @@ bool select_batches(Bytes batches, const BatchQuery& query, BufferBuilder& outpu
   return true;
 }
 
+Result<RangeFileRead> classify_open_error(io::Disk& disk, const RangeFileName& name,
+                                          const Error& error) {
+  if (!is_unopenable(disk, name.get_path())) return tl::make_unexpected(error);
+  return RangeFileRead{.is_damaged = true, .is_unopenable = true};
+}
+
 }  // namespace
 
 std::string RangeFileName::get_path() const {
@@ -170,7 +177,9 @@ Checksum checksum_blocks(Bytes blocks, Checksum checksum) {
 
 Result<RangeFileRead> read_range_blocks(io::Disk& disk, const RangeFileName& name,
                                         std::uint64_t position, std::size_t max_size) {
-  BlockCursor cursor = TRY(BlockCursor::open_file(disk, name, name.get_path(), position));
+  Result<BlockCursor> opened = BlockCursor::open_file(disk, name, name.get_path(), position);
+  if (!opened) return classify_open_error(disk, name, opened.error());
+  BlockCursor& cursor = *opened;
   BufferBuilder blocks;
   for (Bytes block = cursor.take_block(); !block.empty(); block = cursor.take_block()) {
     if (!blocks.empty() && blocks.size() + block.size() > max_size) break;
@@ -199,8 +208,10 @@ Result<RangeFileIndex> load_range_index(io::Disk& disk, const RangeFileName& nam
 
 Result<RangeFileRead> read_range_batches(io::Disk& disk, const RangeFileName& name,
                                          const RangeFileIndex& index, const BatchQuery& query) {
-  BlockCursor cursor =
-      TRY(BlockCursor::open_file(disk, name, name.get_path(), find_position(index, query.offset)));
+  Result<BlockCursor> opened =
+      BlockCursor::open_file(disk, name, name.get_path(), find_position(index, query.offset));
+  if (!opened) return classify_open_error(disk, name, opened.error());
+  BlockCursor& cursor = *opened;
   BufferBuilder output;
   BufferBuilder batches;
   Offset end = name.file.start;
@@ -223,6 +234,9 @@ Result<RangeFileRead> read_range_batches(io::Disk& disk, const RangeFileName& na
 
 Result<> write_range_blocks(io::Disk& disk, const RangeFileName& name, std::uint64_t position,
                             Bytes blocks) {
+  // The rename over a damaged inode would return kIo, which fails the whole disk.
+  if (position == 0 && is_unopenable(disk, name.get_path()))
+    return make_error(ErrorCode::kUnavailable, "path={} cannot be replaced", name.get_path());
   const auto file =
       TRY(disk.open_file(name.get_copy_path(), {.is_writable = true, .should_create = true}));
   while (!blocks.empty()) {

@@ -65,6 +65,8 @@ struct RangeFileRead {
   // The read has met damage. If bytes is not empty, it precedes the damage or parity has corrected
   // it.
   bool is_damaged = false;
+  // The damage is that the file cannot be opened.
+  bool is_unopenable = false;
 };
 
 // Reads whole blocks from position: one, and then up to max_size bytes.

@@ -1,6 +1,7 @@
 #include "storage/segment/segment_reader.h"
 
 #include "base/probe.h"
+#include "storage/segment/unopenable_file.h"
 
 namespace vrlog::storage {
 namespace {
@@ -11,14 +12,6 @@ constexpr std::size_t kAppendingStepSize = std::size_t{128} << 10U;
 constexpr std::size_t kIdleStepSize = std::size_t{2} << 20U;
 constexpr std::size_t kMaxReadAheadSize = std::size_t{2} << 20U;
 constexpr std::size_t kMinBlockStepSize = std::size_t{64} << 10U;
-
-// Whether the file itself is at fault. A shortage of descriptors or a dead disk fails the listing
-// of its directory too.
-bool is_unopenable(io::Disk& disk, const SegmentName& name) {
-  if (!disk.list_directory(name.directory)) return false;
-  const Result<std::unique_ptr<io::File>> file = disk.open_file(name.get_data_path(), {});
-  return !file && file.error().code == ErrorCode::kIo;
-}
 
 // Reads the batch that contains offset and its successors, verifying all batches from start.
 struct ReadJob {
@@ -33,7 +26,7 @@ struct ReadJob {
 
   Result<VerifiedBatches> operator()(io::Disk& disk) {
     Result<VerifiedBatches> result = read_segment(disk);
-    if (result || !is_unopenable(disk, name)) return result;
+    if (result || !is_unopenable(disk, name.get_data_path())) return result;
     hit_probe<"segment.unopenable">();
     return VerifiedBatches{.end = start, .is_damaged = true, .has_read_error = true};
   }
