@@ -79,6 +79,7 @@ An *independent test* is a test by a model that had not written the code.
 - [write-once](design/write-once.md): writing large batches once, in files that become segments: built, measured and removed before 1.6.0.
 - [single-records](design/single-records.md): the cost of one record a request.
 - [log-compaction](design/log-compaction.md): compaction as a committed command.
+- [range-inventory](design/range-inventory.md): which files a replica may delete.
 - [settings-barrier](design/settings-barrier.md): confirming a setting before it removes records.
 - [read-failures](design/read-failures.md): failing a disk that cannot serve reads.
 
