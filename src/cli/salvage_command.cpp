@@ -140,7 +140,8 @@ void print_report(const Json& report) {
   if (report.at("has_mixed_revisions")) {
     print_line(
         "The records below offset {compacted_end_offset} may come from different compactions, so a "
-        "deleted key may have returned.");
+        "deleted key may have returned. If the survivor was in a state transfer, a key may be "
+        "absent.");
   }
   if (report.at("committed_end_offset") < report.at("end_offset")) {
     print_line(
