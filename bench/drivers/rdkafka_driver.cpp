@@ -11,6 +11,7 @@ namespace vrlog::bench {
 namespace {
 
 constexpr int kQueryTimeoutMs = 5000;
+constexpr std::string_view kNoStatistics = "statistics.interval.ms=";
 
 using Properties = std::vector<std::pair<std::string, std::string>>;
 
@@ -64,8 +65,6 @@ Result<rd_kafka_t*> create_handle(rd_kafka_type_t type, const ClientOptions& opt
 
 struct Statistics {
   bool has_producer_id = false;
-  // The partitions whose high watermark is known, because a Fetch has returned it.
-  std::size_t fetched_count = 0;
   // By partition, if it is positive.
   std::map<std::int32_t, std::int64_t> retry_counts;
 };
@@ -76,7 +75,6 @@ Statistics parse_statistics(const char* text) {
                             !json.contains("eos") || json["eos"]["producer_id"] >= 0};
   for (const nlohmann::json& topic : json["topics"]) {
     for (const nlohmann::json& partition : topic["partitions"]) {
-      if (partition["hi_offset"] >= 0) ++statistics.fetched_count;
       // librdkafka reports no retry of a Produce request, but it counts the messages that it sends.
       const std::int64_t retry_count =
           partition["txmsgs"].get<std::int64_t>() - partition["msgs"].get<std::int64_t>();
@@ -221,12 +219,13 @@ class RdkafkaProducer final : public Producer, private Client {
                 {"max.in.flight", std::to_string(options.producers.max_in_flight)},
                 {"queue.buffering.max.messages", "10000000"}}),
         options_(options.producers),
-        context_(std::move(context)) {}
+        context_(std::move(context)),
+        awaits_producer_id_(std::ranges::count(options.client.properties, kNoStatistics) == 0) {}
 
   // The query connects to every leader.
   bool poll_readiness() override {
     is_connected_ = is_connected_ || !query_offsets().empty();
-    return is_connected_ && has_producer_id_;
+    return is_connected_ && !awaits_producer_id_;
   }
 
   void submit_append(std::size_t partition_index, const Append& append) override {
@@ -256,7 +255,7 @@ class RdkafkaProducer final : public Producer, private Client {
   }
 
   void handle_statistics(const Statistics& statistics) override {
-    has_producer_id_ = statistics.has_producer_id;
+    awaits_producer_id_ = !statistics.has_producer_id;
     for (const auto& [index, retry_count] : statistics.retry_counts) {
       if (retry_count <= retry_counts_[index]) continue;
       recorder_.add_sample({static_cast<std::uint32_t>(index), Metric::kRetryCount},
@@ -268,7 +267,8 @@ class RdkafkaProducer final : public Producer, private Client {
   ProducerContext context_;
   BufferBuilder record_bytes_;
   bool is_connected_ = false;
-  bool has_producer_id_ = false;
+  // Only the statistics show the producer ID.
+  bool awaits_producer_id_;
   std::map<std::int32_t, std::int64_t> retry_counts_;
 };
 
@@ -295,13 +295,18 @@ class RdkafkaConsumer final : public Consumer, private Client {
       rd_kafka_consume_stop(topic_.get(), entry.first);
   }
 
-  bool poll_readiness() override { return is_fetching_; }
-
- private:
-  void handle_statistics(const Statistics& statistics) override {
-    is_fetching_ = statistics.fetched_count == tracker_.get_cursors().size();
+  // A partition's high watermark is known once a Fetch has returned it.
+  bool poll_readiness() override {
+    return handle_ && std::ranges::all_of(tracker_.get_cursors(), [&](const auto& entry) {
+             OffsetRange range{};
+             return rd_kafka_get_watermark_offsets(handle_.get(), rd_kafka_topic_name(topic_.get()),
+                                                   entry.first, &range.start,
+                                                   &range.end) == RD_KAFKA_RESP_ERR_NO_ERROR &&
+                    range.end >= 0;
+           });
   }
 
+ private:
   void handle_message(const rd_kafka_message_t& message) override {
     tracker_.record_read(tracker_.get_cursors().at(message.partition), message.offset,
                          view_bytes(message.key, message.key_len),
@@ -309,7 +314,6 @@ class RdkafkaConsumer final : public Consumer, private Client {
   }
 
   ReadTracker& tracker_;
-  bool is_fetching_ = false;
 };
 
 class RdkafkaDriver final : public Driver {

@@ -54,7 +54,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         prog="make bench BENCH_ARGS=", description=__doc__,
         formatter_class=argparse.RawDescriptionHelpFormatter,
-        epilog="cases:\n" + "\n".join(f"  {name:17}{CASES[name].description}" for name in CASES))
+        epilog="cases:\n" + "\n".join(f"  {name:21}{CASES[name].description}" for name in CASES))
     parser.add_argument("--cases", nargs="+", choices=[*CASES, "all"], default=default_cases,
                         metavar="CASE", help=f"cases, or all (default: {' '.join(default_cases)})")
     parser.add_argument("--vrlog", type=parse_vrlog_system, action="append",

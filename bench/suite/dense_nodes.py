@@ -50,7 +50,7 @@ def restart_node(cluster: VrlogCluster, partition_count: int, stop_command: str,
         led_groups.update(group for _, event, group, primary in
                           PRIMARY_EVENT.findall(read_new_lines(log))
                           if event == "view_started" and int(primary) == node_id)
-        return len(led_groups) >= partition_count // len(NODE_IDS)
+        return len(led_groups) >= partition_count // len(cluster.node_ids)
 
     cluster.run_dev(cluster.generator_cpus, stop_command, node_id)
     time.sleep(OUTAGE_S)

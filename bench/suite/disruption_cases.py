@@ -39,9 +39,11 @@ PRIMARY_EVENT = re.compile(
 def run_events(experiment: Experiment, cluster: VrlogCluster,
                actions: Mapping[str, Callable[[], object]], recovery_s: float = RECOVERY_S,
                enclose_event: Callable[[str], AbstractContextManager[object]] = nullcontext,
+               event_fields: Mapping[str, Mapping[str, object]] | None = None,
                **flags: object) -> Any:
     """Runs each action as an event with its key as the label, and returns the load's report.
-    The entry and exit of enclose_event(label) are no part of the event."""
+    The entry and exit of enclose_event(label) are no part of the event. event_fields holds further
+    fields of the events file by label."""
     events_path = experiment.output_directory / f"{experiment.case_name}.jsonl"
     with events_path.open("w", buffering=1) as events:
         def run_actions() -> None:
@@ -53,7 +55,8 @@ def run_events(experiment: Experiment, cluster: VrlogCluster,
                     action()
                     time.sleep(recovery_s)
                     print(json.dumps({"label": label, "start_ms": start_ms,
-                                      "end_ms": time.time_ns() // 10**6}), file=events)
+                                      "end_ms": time.time_ns() // 10**6,
+                                      **(event_fields or {}).get(label, {})}), file=events)
             time.sleep(steady_s)
 
         return experiment.run_load(

@@ -17,7 +17,9 @@ class BenchmarkError(Exception):
 
 
 def format_flags(flags: dict[str, object]) -> list[str]:
-    return [f"--{name.replace('_', '-')}={value}" for name, value in flags.items()]
+    """A list repeats its option."""
+    return [f"--{name.replace('_', '-')}={item}" for name, value in flags.items()
+            for item in (value if isinstance(value, list) else [value])]
 
 
 def pin_command(cpus: Sequence[int], *arguments: object) -> list[str]:

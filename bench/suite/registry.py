@@ -4,9 +4,9 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from suite import (active_partitions, balance_cases, cases, command_cases, compaction_cases,
-                   compression_cases, connections, dense_nodes, deployment_cases, disruption_cases,
-                   fairness_cases, lookup_cases, mirror_cases, partition_rolls, pod_roll,
-                   release_cases, request_cases, slow_nodes, state_cases, stock_clients,
+                   compression_cases, connections, dense_nodes, dense_topic, deployment_cases,
+                   disruption_cases, fairness_cases, lookup_cases, mirror_cases, partition_rolls,
+                   pod_roll, release_cases, request_cases, slow_nodes, state_cases, stock_clients,
                    stock_faults, storage_cases, transaction_cases, view_cases)
 from suite.cluster import System, VrlogCluster
 from suite.experiment import Experiment
@@ -73,6 +73,15 @@ CASES = {
     "partition-roll": Case(partition_rolls.measure_partition_rolls),
     "uneven-roll": Case(dense_nodes.measure_small_disruptions),
     "dense-roll": Case(dense_nodes.measure_large_disruptions),
+    "dense-topic": Case(dense_topic.measure_steady_load),
+    "dense-native": Case(dense_topic.use_native_client(dense_topic.measure_steady_load)),
+    "dense-topic-mock": Case(dense_topic.measure_mock_brokers),
+    "dense-topic-upgrade": Case(dense_topic.measure_upgrades),
+    "dense-native-upgrade": Case(dense_topic.use_native_client(dense_topic.measure_upgrades)),
+    "dense-topic-restart": Case(dense_topic.measure_restarts),
+    "dense-native-restart": Case(dense_topic.use_native_client(dense_topic.measure_restarts)),
+    "dense-topic-mixed": Case(dense_topic.measure_mixed_events),
+    "dense-native-mixed": Case(dense_topic.use_native_client(dense_topic.measure_mixed_events)),
     "wide-capacity": Case(dense_nodes.measure_wide_capacity),
     "client-share": Case(dense_nodes.measure_client_share),
     "format-change": Case(release_cases.measure_format_changes),
