@@ -23,8 +23,8 @@ WARMUP_FACTOR = 10
 # Restores two defaults of librdkafka that the generator changes.
 STOCK_CLIENT: Flags = {"driver": "rdkafka",
                        "property": ["linger.ms=", "statistics.interval.ms="]}
-# The generator's own client sends each record in a request of its own, and needs about one core.
-NATIVE_CLIENT: Flags = {"driver": "kafka", "metadata_max_age": "5m"}
+# The generator's own client has no linger, and merges only the backlog of one partition.
+NATIVE_CLIENT: Flags = {"driver": "kafka", "metadata_max_age": "5m", "max_batch": 500}
 LOAD = {"rate": 40_000, "producers": 4, "threads": 2, "consumer_threads": 1, "keys": 100_000,
         "zipf": 1.4, "record_size": "20:20,100:75,4KiB:5"}
 CHANGING_RATE = {"rate": [], "schedule": "5s:30000,3s:60000"}
