@@ -32,7 +32,7 @@ run: build
 
 build-tests: test-packages build/tools/promtool
 	$(call build_targets,release,all vrlog-defective)
-	$(PYTHON) scripts/build_releases.py $(JOBS) 1.5.0 --patches tests/harness/releases/patches
+	$(PYTHON) scripts/build_releases.py $(JOBS) 1.5.0 1.6.0 --patches tests/harness/releases/patches
 	PYTHONPATH=tests $(PYTHON) -m harness.current_librdkafka
 
 test: test-unit test-process

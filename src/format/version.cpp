@@ -2,6 +2,6 @@
 
 namespace vrlog::format {
 
-constinit const VersionRange kSupportedVersions{.min = FormatVersion{1}, .max = FormatVersion{8}};
+constinit const VersionRange kSupportedVersions{.min = FormatVersion{1}, .max = FormatVersion{9}};
 
 }  // namespace vrlog::format

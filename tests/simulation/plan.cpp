@@ -1,5 +1,7 @@
 #include "plan.h"
 
+#include "format/features.h"
+
 namespace vrlog::simulation {
 namespace {
 
@@ -90,14 +92,19 @@ Plan generate_plan(std::uint64_t seed, Random& random) {
     if (random.generate_bool(0.3)) plan.node.data_directories.emplace_back("/disk-3");
     plan.node.format_versions.max = format::kSupportedVersions.max;
   }
+  // With the first format that has a feature, a revert races with its use.
+  const auto require_feature = [&](Feature feature) {
+    plan.node.format_versions.max =
+        seed % 3 == 1 ? get_first_version(feature) : format::kSupportedVersions.max;
+  };
   // A seed that is a multiple of 4 ends with a revert, which transactional records block.
   if (seed % 4 == 1) {
     plan.transactional_producer_count = random.generate_between(1, 3);
-    plan.node.format_versions.max = format::kSupportedVersions.max;
+    require_feature(Feature::kTransactions);
   }
   if (seed % 5 == 3) {
     plan.is_compacted = true;
-    plan.node.format_versions.max = format::kSupportedVersions.max;
+    require_feature(Feature::kCompaction);
     plan.node.segments.compaction_memory_size = choose_value(random, {512, 1 << 20});
     plan.node.segments.range_file_size = choose_value(random, {1 << 10, 8 << 10, 1 << 20});
     // A pass starts at most twice a second.

@@ -256,12 +256,17 @@ class Simulation {
   void finalize_after_revert() {
     bool is_reverted = false;
     cluster_.repeat_admin_call("upgrade.status", json::object(), [&](const Result<json>& status) {
-      is_reverted = status && status->at("format_level") < plan_.node.format_versions.max.value;
+      is_reverted =
+          status && status->at("format_level") < get_first_version(Feature::kTransactions).value;
       return status.has_value();
     });
     if (!is_reverted) return;
     log_info("event=simulator_finalizes_after_revert");
     injector_.finish_decommission();
+    for (SimulatedNode& node : cluster_.get_nodes()) {
+      node.install_build(Build::kNew);
+      node.get_machine().kill_processes();
+    }
     cluster_.poll_admin_call("upgrade.finalize", json::object());
   }
 

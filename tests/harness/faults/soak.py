@@ -116,9 +116,10 @@ class FaultInjector:
             self.transactions = None
 
     def expect_refused_revert(self) -> None:
-        result = self.cluster.run_admin("upgrade", "revert", expected_status=1)
+        result = self.cluster.run_admin("upgrade", "revert", "--format-version",
+                                        FEATURE_FORMAT_VERSION - 1, expected_status=1)
         self.log_fault("refused_revert", result.stderr.strip())
-        assert self.cluster.query_admin("upgrade", "status")["format_level"] == (
+        assert self.cluster.query_admin("upgrade", "status")["format_level"] >= (
             FEATURE_FORMAT_VERSION)
 
     def roll_fleet(self) -> None:

@@ -17,10 +17,13 @@ def get_binary(version: str, patch: str | None = None) -> Path:
     return directory / (f"vrlog-{patch}" if patch else "vrlog")
 
 
-# The only release that `make test` builds, with its patches, and its highest format version.
-PREVIOUS_VERSION = "1.5.0"
-PREVIOUS_FORMAT = 7
+# `make test` builds these two releases, and the patches of the first. Each has its highest format.
+PREVIOUS_VERSION = "1.6.0"
+PREVIOUS_FORMAT = 8
 PREVIOUS_RELEASE = get_binary(PREVIOUS_VERSION)
+# The oldest release that may run beside this build.
+OLDEST_FORMAT = 7
+OLDEST_RELEASE = get_binary("1.5.0")
 
 
 def get_defective_build(patch: str) -> Path:

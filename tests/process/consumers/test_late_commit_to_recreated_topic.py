@@ -4,7 +4,7 @@ import pytest
 
 from harness.commands import VRLOG
 from harness.mirroring import run_mirror
-from harness.releases.release_binaries import PREVIOUS_RELEASE
+from harness.releases.release_binaries import OLDEST_RELEASE
 from harness.scenarios.appends import append_values
 from harness.scenarios.formats import restart_with_binary, revert_to_format
 from harness.scenarios.leader_epochs import FENCED_LEADER_EPOCH
@@ -54,7 +54,7 @@ def test_purged_name_survives_a_rollback(cluster, connect_client):
     deleted_epoch = fetch_first_epoch(connect_client(cluster, 1))
     cluster.run_admin(*PURGE)
     revert_to_format(cluster, 6)
-    restart_with_binary(cluster, PREVIOUS_RELEASE)
+    restart_with_binary(cluster, OLDEST_RELEASE)
     cluster.create_topic("other", 1, 1)
     restart_with_binary(cluster, VRLOG)
     cluster.run_admin("upgrade", "finalize")

@@ -1,11 +1,11 @@
-"""Beside nodes of the previous release, ListGroups on all brokers gives each group once."""
+"""Beside nodes of release 1.5.0, ListGroups on all brokers gives each group once."""
 
 import pytest
 from kafka.protocol.admin import ListGroupsRequest
 
 from harness.commands import VRLOG, wait_until
 from harness.mirroring import TOPIC, commit_offsets
-from harness.releases.release_binaries import PREVIOUS_RELEASE
+from harness.releases.release_binaries import OLDEST_RELEASE
 
 pytestmark = pytest.mark.bug(258)
 
@@ -20,7 +20,7 @@ def test_groups_of_drained_node_are_listed_once(start_cluster, connect_client, n
             return None
         return sorted(group for response in responses for group, _ in response.groups)
 
-    cluster = start_cluster(3, "--binary", PREVIOUS_RELEASE)
+    cluster = start_cluster(3, "--binary", OLDEST_RELEASE)
     cluster.create_topic(TOPIC)
     for group in GROUPS:
         commit_offsets(cluster, group, {0: 0})

@@ -1,4 +1,4 @@
-"""OffsetFetch works without a control quorum beside coordinators of the previous release."""
+"""OffsetFetch works without a control quorum beside coordinators of release 1.5.0."""
 
 import time
 
@@ -6,14 +6,14 @@ import pytest
 
 from harness.commands import VRLOG
 from harness.faults.node_faults import kill_nodes
-from harness.releases.release_binaries import PREVIOUS_RELEASE
+from harness.releases.release_binaries import OLDEST_RELEASE
 from harness.upgrade import upgrade_node
 
 pytestmark = pytest.mark.bug(453)
 
 
 def test_offsets_of_live_topic_are_returned(start_fault_cluster, connect_client):
-    cluster = start_fault_cluster(4, 1, binary=PREVIOUS_RELEASE)
+    cluster = start_fault_cluster(4, 1, binary=OLDEST_RELEASE)
     cluster.create_topic("deleted")
     cluster.run_admin("cluster", "set-control-nodes", "--control-nodes=4", "--force")
     groups = [f"group-{index}" for index in range(8)]

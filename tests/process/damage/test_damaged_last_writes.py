@@ -5,7 +5,7 @@ import pytest
 from harness.faults import damage
 from harness.faults.produce_connection import append_record
 from harness.reboot import clear_machine_memory
-from harness.releases.release_binaries import PREVIOUS_FORMAT, PREVIOUS_RELEASE
+from harness.releases.release_binaries import OLDEST_FORMAT, OLDEST_RELEASE
 from harness.scenarios import wal_records
 from harness.scenarios.formats import revert_to_format
 
@@ -37,9 +37,9 @@ def test_copies_restore_the_writes(start_fault_cluster, replica_count):
 def test_previous_release_takes_no_copied_write_for_a_torn_one(start_fault_cluster):
     """That release reads no copies, so it must not trust the end position."""
     cluster = start_fault_cluster(1, 1, 1, **wal_records.SETTINGS)
-    revert_to_format(cluster, PREVIOUS_FORMAT)
+    revert_to_format(cluster, OLDEST_FORMAT)
     zero_last_writes(cluster, later_write_count=0)
-    result = cluster.run_dev("start", "--binary", PREVIOUS_RELEASE, 1, expected_status=None)
+    result = cluster.run_dev("start", "--binary", OLDEST_RELEASE, 1, expected_status=None)
     assert "lost writes" in result.stderr
     assert append_record(cluster, 1) != 0
 

@@ -4,7 +4,7 @@ import pytest
 
 from harness.commands import VRLOG, wait_until
 from harness.mirroring import TOPIC, Follower, run_mirror
-from harness.releases.release_binaries import PREVIOUS_RELEASE
+from harness.releases.release_binaries import OLDEST_RELEASE
 from harness.scenarios.formats import restart_with_binary, revert_to_format
 
 pytestmark = pytest.mark.bug(162)
@@ -98,7 +98,7 @@ def switch_primary(source, target, *mirror_arguments):
 
 
 def test_promotion_under_previous_release_ends_the_copying_of_shorter_limits(start_cluster):
-    original = start_cluster(1, "--binary", PREVIOUS_RELEASE)
+    original = start_cluster(1, "--binary", OLDEST_RELEASE)
     standby = start_cluster(1, record_deletion_delay="0s")
     original.create_topic(TOPIC, 1, 1, {"retention.ms": LONG_LIMIT})
     original.produce_lines(TOPIC, ["a"])
@@ -116,7 +116,7 @@ def test_promotion_during_a_rollback_ends_the_copying_of_shorter_limits(start_cl
     revert_to_format(original, 6)
     standby.run_admin("topic", "demote", TOPIC)
     run_mirror(standby, original)
-    restart_with_binary(original, PREVIOUS_RELEASE)
+    restart_with_binary(original, OLDEST_RELEASE)
     original.run_admin("topic", "promote", TOPIC)
     switch_primary(original, standby, f"--config=retention.ms={SHORT_LIMIT}")
     restart_with_binary(original, VRLOG)

@@ -12,7 +12,7 @@ from harness.mirroring import (API_VERSION, TOPIC, Follower, commit_offsets, get
                                make_lines, make_mirror_command, open_consumer, read_commits,
                                read_values, replace_handler, run_interrupted_mirror, run_mirror)
 from harness.mock_kafka import EARLIEST_TIMESTAMP, MockLog
-from harness.releases.release_binaries import PREVIOUS_FORMAT, PREVIOUS_RELEASE
+from harness.releases.release_binaries import OLDEST_FORMAT, OLDEST_RELEASE
 from kafka import KafkaProducer, TopicPartition
 
 
@@ -26,7 +26,7 @@ def delete_records(cluster, end_offset):
 
 
 def run_released_mirror(source, target, *arguments):
-    run_command(PREVIOUS_RELEASE, *make_mirror_command(source, target, *arguments)[1:])
+    run_command(OLDEST_RELEASE, *make_mirror_command(source, target, *arguments)[1:])
 
 
 def withhold_records(kafka, first_offset):
@@ -96,9 +96,9 @@ def test_failback_without_common_record_needs_stored_progress(source, target, em
         assert active.consume_lines(TOPIC, "--from", 10) == make_lines("second", 10)
 
 
-@pytest.mark.parametrize("promoting_binary", [VRLOG, PREVIOUS_RELEASE], ids=["current", "previous"])
+@pytest.mark.parametrize("promoting_binary", [VRLOG, OLDEST_RELEASE], ids=["current", "oldest"])
 def test_stored_progress_covers_only_verified_appends(kafka, target, promoting_binary):
-    target.run_admin("upgrade", "revert", "--format-version", PREVIOUS_FORMAT)
+    target.run_admin("upgrade", "revert", "--format-version", OLDEST_FORMAT)
     kafka.topics[TOPIC] = [log := create_log([b"a"])]
     run_mirror(kafka, target)
     log.append_values([b"b"])

@@ -14,7 +14,7 @@ from harness.mirroring import (TOPIC, Follower, assert_refuses_producers, get_re
                                make_mirror_command, read_commit_metadata, read_commits,
                                read_values, run_mirror)
 from harness.mock_kafka import MockLog
-from harness.releases.release_binaries import PREVIOUS_FORMAT, PREVIOUS_RELEASE
+from harness.releases.release_binaries import OLDEST_FORMAT, OLDEST_RELEASE
 from harness.symptoms import check_symptom
 
 pytestmark = pytest.mark.bug(1203)
@@ -223,9 +223,9 @@ def test_unreachable_source_needs_force(source, target):
 
 
 def test_force_is_accepted_for_a_node_of_the_previous_release(kafka, log, target):
-    target.run_admin("upgrade", "revert", "--format-version", PREVIOUS_FORMAT)
+    target.run_admin("upgrade", "revert", "--format-version", OLDEST_FORMAT)
     run_mirror(kafka, target)
     target.run_dev("stop", 1)
-    target.run_dev("up", "--binary", PREVIOUS_RELEASE)
+    target.run_dev("up", "--binary", OLDEST_RELEASE)
     target.run_admin("topic", "promote", TOPIC, "--force")
     target.produce_lines(TOPIC, ["new"])

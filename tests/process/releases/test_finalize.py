@@ -17,7 +17,7 @@ def test_old_or_dead_node_blocks_finalize(start_release):
     cluster.move_partition(0, [4, 2, 3], "lines")
     cluster.produce_lines("lines", ["deleted", "kept"])
     cluster.roll_nodes(VRLOG, 1, 2, 3)
-    assert 'node 4 runs release "1.5.0"' in cluster.expect_refused_change("finalize")
+    assert 'node 4 runs release "1.6.0"' in cluster.expect_refused_change("finalize")
     cluster.kill_node(4)
     assert "node 4 is down" in cluster.expect_refused_change("finalize")
     assert cluster.get_upgrade_status()["format_floor"] == PREVIOUS_FORMAT
@@ -34,9 +34,9 @@ def test_old_or_dead_node_blocks_finalize(start_release):
 def test_chosen_topic_ends_the_rollback_until_its_revert(start_release):
     cluster = start_release(PREVIOUS_RELEASE)
     cluster.roll_nodes(VRLOG)
-    assert cluster.get_upgrade_status()["rollback_releases"] == ["1.5.0", "1.6.0"]
+    assert cluster.get_upgrade_status()["rollback_releases"] == ["1.6.0", "1.7.0"]
     cluster.change_format("finalize", get_newest_format(), "--topic", TOPIC)
-    assert cluster.get_upgrade_status()["rollback_releases"] == ["1.6.0"]
+    assert cluster.get_upgrade_status()["rollback_releases"] == ["1.7.0"]
     assert "upgrade revert" in cluster.expect_refused_roll(PREVIOUS_RELEASE, 1)
     cluster.change_format("revert", PREVIOUS_FORMAT, "--topic", TOPIC)
     cluster.roll_nodes(PREVIOUS_RELEASE)
@@ -51,7 +51,7 @@ def test_chosen_topic_goes_first_and_back(start_release):
     cluster.change_format("finalize", 2, "--format-version=2", "--topic", TOPIC)
     assert cluster.get_replicas(1, "other")[0]["format_version"] == 1
     assert "upgrade finalize" in cluster.delete_records("other", 1, expected_status=1).stderr
-    assert cluster.get_upgrade_status()["rollback_releases"] == ["1.5.0", "1.6.0"]
+    assert cluster.get_upgrade_status()["rollback_releases"] == ["1.5.0", "1.6.0", "1.7.0"]
 
     cluster.wait_for_appends()
     cluster.run_dev("stop", 3)

@@ -9,7 +9,8 @@ from harness.commands import VRLOG, run_command
 from harness.releases.golden_corpus import (CLUSTER_SIZE, FIRST_RELEASES, LATER_RELEASES, SETTINGS,
                                             check_cluster, fill_cluster, get_cluster_archive,
                                             get_golden_path, start_golden_cluster)
-from harness.releases.release_binaries import PREVIOUS_FORMAT, PREVIOUS_RELEASE, get_newest_format
+from harness.releases.release_binaries import (OLDEST_FORMAT, OLDEST_RELEASE, PREVIOUS_FORMAT,
+                                               PREVIOUS_RELEASE, get_newest_format)
 from harness.scenarios.restores import confirm_until_recovered
 
 for_each_released_format = pytest.mark.parametrize("version", sorted(FIRST_RELEASES))
@@ -73,12 +74,15 @@ def test_this_build_serves_the_cluster_of_each_other_release(tmp_path, release_v
         check_and_finalize(cluster, version)
 
 
-@pytest.mark.parametrize("version", range(1, PREVIOUS_FORMAT + 1))
-def test_previous_release_serves_a_directory_of_this_build(start_cluster, version):
-    cluster = start_cluster(1, "--binary", PREVIOUS_RELEASE, **SETTINGS)
+@pytest.mark.parametrize("version, binary", [
+    *(pytest.param(version, PREVIOUS_RELEASE, id=f"previous-{version}")
+      for version in range(1, PREVIOUS_FORMAT + 1)),
+    pytest.param(OLDEST_FORMAT, OLDEST_RELEASE, id="oldest")])
+def test_earlier_release_serves_a_directory_of_this_build(start_cluster, version, binary):
+    cluster = start_cluster(1, "--binary", binary, **SETTINGS)
     cluster.run_dev("roll", "--binary", VRLOG)
     fill_cluster(cluster, version)
-    cluster.run_dev("start", "--binary", PREVIOUS_RELEASE, 1)
+    cluster.run_dev("start", "--binary", binary, 1)
     check_cluster(cluster, version)
 
 

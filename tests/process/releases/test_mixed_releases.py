@@ -8,7 +8,9 @@ from harness.commands import VRLOG, VRLOG_BENCH, wait_until
 from harness.faults import damage
 from harness.faults.produce_connection import append_record
 from harness.releases.golden_corpus import consume_in_group
-from harness.releases.release_binaries import PREVIOUS_FORMAT, PREVIOUS_RELEASE, get_newest_format
+from harness.releases.release_binaries import (OLDEST_FORMAT, OLDEST_RELEASE, PREVIOUS_FORMAT,
+                                               PREVIOUS_RELEASE, PREVIOUS_VERSION,
+                                               get_newest_format)
 from harness.releases.release_cluster import PARTITION_COUNT, TOPIC
 
 
@@ -17,14 +19,31 @@ def test_roll_to_this_build_and_back_causes_no_client_error(start_release, forma
     cluster = start_release(PREVIOUS_RELEASE, format_version=format_version, load_flags={
         "binary": VRLOG_BENCH.with_name("vrlog-bench-rdkafka"), "producers": 1})
     cluster.roll_nodes(VRLOG)
-    assert "1.5.0" in cluster.get_upgrade_status()["rollback_releases"]
+    assert PREVIOUS_VERSION in cluster.get_upgrade_status()["rollback_releases"]
     cluster.roll_nodes(PREVIOUS_RELEASE)
     total = cluster.finish_and_verify()
     assert (total["error_count"], total["retry_count"]) == (0, 0), total["errors"]
 
 
-def test_client_commands_work_with_the_previous_release(start_cluster):
-    cluster = start_cluster(1, "--binary", PREVIOUS_RELEASE)
+def test_roll_from_the_oldest_release_to_the_newest_format_and_back(start_release):
+    cluster = start_release(OLDEST_RELEASE)
+    cluster.roll_nodes(PREVIOUS_RELEASE, 2)
+    cluster.roll_nodes(VRLOG, 3)
+    for node_ids in ([1, 2, 3], [2, 3, 1], [3, 1, 2]):
+        cluster.move_partition(0, node_ids)
+        cluster.wait_for_appends()
+    cluster.roll_nodes(VRLOG, 1, 2)
+    assert "1.5.0" in cluster.get_upgrade_status()["rollback_releases"]
+    cluster.change_format("finalize", get_newest_format())
+    cluster.wait_for_appends()
+    cluster.change_format("revert", OLDEST_FORMAT)
+    cluster.roll_nodes(OLDEST_RELEASE)
+    cluster.finish_and_verify()
+
+
+@pytest.mark.parametrize("binary", [PREVIOUS_RELEASE, OLDEST_RELEASE], ids=["previous", "oldest"])
+def test_client_commands_work_with_an_earlier_release(start_cluster, binary):
+    cluster = start_cluster(1, "--binary", binary)
     cluster.create_topic(TOPIC, 1, 1)
     cluster.produce_lines(TOPIC, ["value"])
     assert cluster.consume_lines(TOPIC) == ["value"]
@@ -59,6 +78,9 @@ def test_every_operation_gives_the_same_state_under_each_primary(start_release, 
     cluster = start_release(PREVIOUS_RELEASE, format_version=format_version,
                             digest_interval="200ms", checkpoint_interval="1s",
                             consumer_group_partition_count=3)
+    if format_version == PREVIOUS_FORMAT:
+        # The grants below would close the topic to the clients of this test.
+        cluster.run_admin("cluster", "alter", "--config=acl.restrict.anonymous=false")
     cluster.create_topic("lines")
     cluster.create_topic("expiring", config={"retention.ms": 1000})
     cluster.roll_nodes(VRLOG, 2)

@@ -1,11 +1,11 @@
-"""After a revert, the previous release serves the records beside deleted mirrored gaps."""
+"""After a revert, release 1.5.0 serves the records beside deleted mirrored gaps."""
 
 import pytest
 
 from harness.commands import wait_until
 from harness.mirroring import TOPIC, run_mirror
 from harness.mock_kafka import MockLog
-from harness.releases.release_binaries import PREVIOUS_FORMAT, PREVIOUS_RELEASE
+from harness.releases.release_binaries import OLDEST_FORMAT, OLDEST_RELEASE
 
 RETAINED_LINES = [f"retained-{index}" for index in range(20)]
 
@@ -14,7 +14,7 @@ RETAINED_LINES = [f"retained-{index}" for index in range(20)]
 @pytest.mark.parametrize("absent_node_ids", [[], [3]], ids=["all_nodes", "absent_node"])
 def test_records_in_the_block_of_deleted_gaps_are_served(start_cluster, kafka, absent_node_ids):
     def revert_format():
-        return cluster.run_admin("upgrade", "revert", "--format-version", PREVIOUS_FORMAT,
+        return cluster.run_admin("upgrade", "revert", "--format-version", OLDEST_FORMAT,
                                  expected_status=None).returncode == 0
 
     cluster = start_cluster(3, record_deletion_delay="0s")
@@ -33,7 +33,7 @@ def test_records_in_the_block_of_deleted_gaps_are_served(start_cluster, kafka, a
         cluster.run_dev("start", node_id)
         cluster.wait_until_idle()
         wait_until(revert_format, "the conversion of the returned node")
-    cluster.run_dev("roll", "--binary", PREVIOUS_RELEASE)
+    cluster.run_dev("roll", "--binary", OLDEST_RELEASE)
     cluster.wait_until_idle()
     # It reads every replica's files.
     cluster.run_admin("cluster", "verify")

@@ -1,7 +1,7 @@
 """The state of topics means the same to 1.5.0, as keys, and at the newest format, as fields."""
 
 from harness.commands import VRLOG
-from harness.releases.release_binaries import PREVIOUS_FORMAT, PREVIOUS_RELEASE, get_newest_format
+from harness.releases.release_binaries import OLDEST_FORMAT, OLDEST_RELEASE, get_newest_format
 
 STATE_KEYS = ("name", "deleted_name", "mirror_state", "promotion_count", "enforced_retention",
               "config")
@@ -29,7 +29,7 @@ def read_states(cluster):
 
 
 def test_state_survives_a_roll_a_finalize_a_revert_and_a_rollback(start_release):
-    cluster = start_release(PREVIOUS_RELEASE, digest_interval="200ms", record_deletion_delay="1h")
+    cluster = start_release(OLDEST_RELEASE, digest_interval="200ms", record_deletion_delay="1h")
     change_topics(cluster, "previous")
     states = read_states(cluster)
     assert any(state["enforced_retention"] for state in states)
@@ -42,8 +42,8 @@ def test_state_survives_a_roll_a_finalize_a_revert_and_a_rollback(start_release)
     states = read_states(cluster)
     cluster.run_dev("kill", *cluster.node_ids)
     cluster.start_nodes(*cluster.node_ids)
-    cluster.change_format("revert", PREVIOUS_FORMAT)
-    cluster.roll_nodes(PREVIOUS_RELEASE)
+    cluster.change_format("revert", OLDEST_FORMAT)
+    cluster.roll_nodes(OLDEST_RELEASE)
     assert read_states(cluster) == states
     assert not any("event=digest_mismatch" in cluster.read_log(node) for node in cluster.node_ids)
     cluster.finish_and_verify()

@@ -11,24 +11,19 @@ TOO_NEW = get_defective_build("without-format-1")
 
 
 def expect_refused_start(cluster, binary, node_id):
-    """Returns the log. The data directory must be unchanged, or still count as empty."""
+    """Returns the log. The data directory must be unchanged."""
     directory = cluster.get_data_directory(node_id)
     expected_hashes = hash_directory(directory)
     config = cluster.get_node_directory(node_id) / "node.toml"
     result = run_command(binary, "node", "start", "--config", config, expected_status=REFUSED,
                          timeout=60)
-    hashes = hash_directory(directory)
-    if not expected_hashes and binary != VRLOG:
-        # In 1.5.0, a write of this file can overlap the erasure of the new directory (bug 5601).
-        assert all(path.name.startswith(("formatting", "peer-generations")) for path in hashes)
-    else:
-        assert hashes == expected_hashes
+    assert hash_directory(directory) == expected_hashes
     return result.stderr
 
 
 @pytest.mark.parametrize("format_version, wrong_binary, expected_texts", [
-    (None, PREVIOUS_RELEASE, ["[1, 7]", "upgrade revert"]),
-    (1, TOO_NEW, ["[2, 7]", "release"]),
+    (None, PREVIOUS_RELEASE, ["[1, 8]", "upgrade revert"]),
+    (1, TOO_NEW, ["[2, 8]", "release"]),
     (PREVIOUS_FORMAT, get_defective_build("unversioned-field"),
      ["fingerprint", "format version=1"]),
 ], ids=["too-old", "too-new", "unversioned-field"])
@@ -62,7 +57,7 @@ def test_this_build_leaves_nothing_after_a_refused_join(start_cluster):
 
 
 @pytest.mark.bug(5601)
-def test_file_that_a_refused_join_of_the_previous_release_leaves_is_erased(cluster):
+def test_file_that_a_refused_join_of_the_oldest_release_leaves_is_erased(cluster):
     path = cluster.get_data_directory(3) / "peer-generations.frame"
     content = path.read_bytes()
     cluster.wipe_node(3)

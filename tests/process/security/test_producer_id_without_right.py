@@ -10,7 +10,7 @@ from kafka.protocol.admin import AlterConfigsRequest, CreateAclsRequest
 from harness.commands import VRLOG
 from harness.faults.node_client import InitProducerIdRequest
 from harness.faults.security import set_password
-from harness.releases.release_binaries import PREVIOUS_RELEASE
+from harness.releases.release_binaries import OLDEST_RELEASE
 from harness.scenarios.cluster_setups import start_secure_node
 from harness.upgrade import upgrade_node
 
@@ -90,7 +90,7 @@ def test_allow_acl_without_sasl_restricts_other_clients(start_fault_cluster, con
 
 
 def test_roll_and_finalize_lock_out_no_client(start_cluster):
-    cluster = start_cluster(1, "--binary", PREVIOUS_RELEASE)
+    cluster = start_cluster(1, "--binary", OLDEST_RELEASE)
     cluster.create_topic("orders", 1, 1)
     cluster.produce_lines("orders", ["value"])
     set_password(cluster, "ann")

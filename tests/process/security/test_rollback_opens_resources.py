@@ -4,7 +4,7 @@ import pytest
 
 from harness.commands import wait_until
 from harness.faults.security import set_password
-from harness.releases.release_binaries import PREVIOUS_FORMAT, get_newest_format
+from harness.releases.release_binaries import OLDEST_FORMAT
 from harness.scenarios.formats import revert_to_format
 
 TOPIC = "orders"
@@ -27,17 +27,18 @@ def create_restricted_topic(cluster):
 def test_restriction_blocks_a_revert(start_cluster):
     cluster = start_cluster(1)
     create_restricted_topic(cluster)
+    revert_to_format(cluster, 8)
     result = cluster.run_admin("upgrade", "revert", expected_status=1)
     assert "acl.restrict.anonymous=false" in result.stderr
-    assert cluster.query_admin("upgrade", "status")["format_level"] == get_newest_format()
+    assert cluster.query_admin("upgrade", "status")["format_level"] == 8
     cluster.run_admin("cluster", "alter", "--config=acl.restrict.anonymous=false")
-    assert cluster.query_admin("upgrade", "revert")["format_version"] == PREVIOUS_FORMAT
+    assert cluster.query_admin("upgrade", "revert")["format_version"] == OLDEST_FORMAT
 
 
 @pytest.mark.bug(3941)
 def test_no_restriction_exists_below_format_8(start_cluster):
     cluster = start_cluster(1)
-    revert_to_format(cluster, PREVIOUS_FORMAT)
+    revert_to_format(cluster, OLDEST_FORMAT)
     assert cluster.query_admin("cluster", "settings")["config"][SETTING] == "false"
     result = cluster.run_admin("cluster", "alter", f"--config={SETTING}=true", expected_status=1)
     assert "vrlog upgrade finalize" in result.stderr

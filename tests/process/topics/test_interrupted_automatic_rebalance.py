@@ -64,7 +64,8 @@ def test_revert_ends_an_automatic_rebalance(start_fault_cluster):
     cluster = start_fault_cluster(4, 1, rack_count=1, shard_count=1)
     start_automatic_move(cluster)
     cluster.run_admin("cluster", "alter", "--config=acl.restrict.anonymous=false")
-    cluster.run_admin("upgrade", "revert", "--timeout=3s", expected_status=None)
+    cluster.run_admin("upgrade", "revert", "--format-version=7", "--timeout=3s",
+                      expected_status=None)
     wait_until(lambda: {replica["format_version"] for replica in cluster.list_replicas(1, "bulk")}
                == {7}, "the start of the revert")
     wait_until(lambda: not cluster.query_admin("rebalance", "status")["is_running"],

@@ -91,4 +91,5 @@ def test_transactional_records_block_a_revert(cluster):
     write_mixed_log(cluster, "events").commit_transaction(60)
     wait_until(lambda: cluster.list_partitions("events")[0]["stored_bytes"] > 0,
                "the partition's report")
+    cluster.run_admin("upgrade", "revert", "--format-version=8")
     assert "transaction" in cluster.run_admin("upgrade", "revert", expected_status=1).stderr

@@ -6,7 +6,7 @@ from harness.commands import VRLOG, run_command, wait_until
 from harness.fleet_roll import (get_release_path, get_roll, install_defective_release,
                                 install_release, list_nodes_on, wait_for_roll)
 from harness.load import STOCK_TIMEOUTS, Load
-from harness.releases.release_binaries import PREVIOUS_FORMAT, PREVIOUS_RELEASE
+from harness.releases.release_binaries import OLDEST_FORMAT, OLDEST_RELEASE
 from harness.upgrade import get_linked_binary, upgrade_node
 
 
@@ -26,11 +26,11 @@ def test_roll_under_load_and_its_roll_back(start_cluster):
         cluster.run_admin("upgrade", "abort", "--roll-back", "--wait")
         assert list_nodes_on(cluster, VRLOG) == cluster.node_ids
         load.finish_and_check()
-    # A revert clears the record of the roll, so that the previous release can read the metadata.
-    cluster.run_admin("upgrade", "revert")
+    # A revert clears the record of the roll, so that release 1.5.0 can read the metadata.
+    cluster.run_admin("upgrade", "revert", "--format-version", OLDEST_FORMAT)
     assert get_roll(cluster) is None
     assert "node upgrade" in start_roll(cluster, "next", expected_status=1).stderr
-    upgrade_node(cluster, 2, PREVIOUS_RELEASE)
+    upgrade_node(cluster, 2, OLDEST_RELEASE)
 
 
 def test_check_names_the_nodes_that_cannot_run_the_release(start_cluster):
@@ -44,9 +44,9 @@ def test_check_names_the_nodes_that_cannot_run_the_release(start_cluster):
     assert "node 2: the release is not installed" in result.stdout
     assert "on node 2." in result.stderr
 
-    (cluster.directory / "releases/1.5.0").symlink_to(PREVIOUS_RELEASE.parent)
+    (cluster.directory / "releases/1.5.0").symlink_to(OLDEST_RELEASE.parent)
     result = start_roll(cluster, "1.5.0", expected_status=1)
-    assert f"[1, {PREVIOUS_FORMAT}]" in result.stdout and "vrlog node upgrade" in result.stderr
+    assert f"[1, {OLDEST_FORMAT}]" in result.stdout and "vrlog node upgrade" in result.stderr
     for name in ("../releases/next", "/usr/bin", "..", ""):
         assert "release_directory" in start_roll(cluster, name, expected_status=1).stderr
     assert list(map(cluster.get_pid, cluster.node_ids)) == pids
@@ -60,7 +60,8 @@ def test_roll_survives_a_control_failover_and_takes_up_a_returning_node(start_cl
     cluster.run_dev("stop", absent_node)
     start_roll(cluster, "next", "--soak=3s")
     assert wait_for_roll(cluster, state="soaking")["remaining_ms"] > 0
-    assert "wait for its end" in cluster.run_admin("upgrade", "revert", expected_status=1).stderr
+    assert "wait for its end" in cluster.run_admin("upgrade", "revert", "--format-version",
+                                                   OLDEST_FORMAT, expected_status=1).stderr
     cluster.run_dev("kill", status["control_primary"])
     cluster.run_dev("start", status["control_primary"])
     roll = wait_for_roll(cluster, finished_node_count=4, remaining_ms=None)
