@@ -41,7 +41,8 @@ std::optional<LeaderHint> ServerContext::add_leader_hint(GroupId group,
                                                          bool may_name_local_node) {
   if (group.topic == TopicId{}) return std::nullopt;
   const PartitionInfo partition = backend.describe_partition(group);
-  const std::optional<BrokerInfo> leader = backend.find_broker(partition.leader);
+  const std::optional<BrokerInfo> leader = backend.find_broker(
+      may_name_local_node ? migration.get_advertised_leader(partition) : partition.leader);
   if (!leader || (leader->node == options.node_id && !may_name_local_node)) return std::nullopt;
   const Broker endpoint = to_protocol_broker(*leader);
   if (std::ranges::count(endpoints, endpoint.node_id, &Broker::node_id) == 0) {

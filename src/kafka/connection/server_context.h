@@ -105,6 +105,7 @@ class ServerContext {
   // Like check_partition, and also fails if the client is to use another node.
   protocol::KafkaError check_serving(const TopicAccess& access, std::int32_t index);
   // If the client is to use another node for group, returns it and adds it to endpoints (KIP-951).
+  // With may_name_local_node, it returns the leader that Metadata names.
   std::optional<protocol::LeaderHint> add_leader_hint(GroupId group,
                                                       std::vector<protocol::Broker>& endpoints,
                                                       bool may_name_local_node = false);

@@ -187,7 +187,10 @@ class FetchOperation final : public FetchWaits::Listener,
     if ((error == kNotLeaderOrFollower || error == kFencedLeaderEpoch) &&
         call_->frame.version >= kFirstLeaderHintVersion &&
         !call_->get_connection().get_hints().is_refresh_expected()) {
-      result.current_leader = context_.add_leader_hint(group, response_.node_endpoints);
+      // A fenced client needs the new epoch also if it stays here. Its Metadata request goes to any
+      // node, and it backs off for 500 ms if that one has not learned the epoch yet.
+      result.current_leader = context_.add_leader_hint(
+          group, response_.node_endpoints, /*may_name_local_node=*/error == kFencedLeaderEpoch);
     }
     should_stop_waiting_ = true;
   }

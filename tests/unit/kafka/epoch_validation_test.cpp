@@ -62,6 +62,26 @@ TEST_F(EpochValidation, FetchIsFencedOnceItsErrorCanNameTheNewLeader) {
   EXPECT_TRUE(result.records.empty());
 }
 
+// Bug 4270. The client would otherwise ask any node, whose metadata can be older.
+TEST_F(EpochValidation, FencedFetchNamesTheLeaderOfMetadataWithTheNewEpoch) {
+  FetchRequest request = make_stale_long_poll();
+  request.topics[0].topic_id = {7, kFirstUserTopic.value};
+  for (const auto& [leader, upgrading_leader, expected_leader_id] :
+       {std::tuple<NodeId, std::optional<NodeId>, int>(NodeId(1), std::nullopt, 1),
+        {NodeId(2), NodeId(1), 1},
+        {NodeId(2), std::nullopt, 2}}) {
+    backend.partitions[get_partition(0)] = {
+        .leader = leader, .leader_epoch = LeaderEpoch(30), .upgrading_leader = upgrading_leader};
+    const FetchResponse response = consumer.call_broker(request, 16);
+    const auto& result = response.topics.at(0).partitions.at(0);
+    EXPECT_EQ(result.error, kFencedLeaderEpoch);
+    ASSERT_TRUE(result.current_leader);
+    EXPECT_EQ(result.current_leader->leader_id, expected_leader_id);
+    EXPECT_EQ(result.current_leader->leader_epoch, 30);
+    EXPECT_EQ(response.node_endpoints.at(0).node_id, expected_leader_id);
+  }
+}
+
 // Bug 4237.
 TEST_F(EpochValidation, FetchNamesNoLeaderWithoutItsAddress) {
   backend.partitions[get_partition(0)] = {NodeId(2), LeaderEpoch(30)};
