@@ -1,6 +1,6 @@
 # Bug 5992: simulator seeds that report `no progress: group=... is not compacted`
 
-Five of the seeds 5,000,000 to 5,074,999 fail so. None is corrected, because each correction raises a timeout or changes the schedules.
+Five of the seeds 5,000,000 to 5,074,999 failed so. The last section has the only correction.
 
 ## Four outlast the timeout of 90 s
 
@@ -31,3 +31,9 @@ In seed 5044303, `repeat_admin_call` sends `cleanup.policy=delete` twice. The fi
 | 5117238, 5126178 | They complete within 90 s if the checker does not read meanwhile. The cause is not traced. |
 | 5129188 | The last call that returns sets `cleanup.policy=delete`, as in 5044303 |
 | 5112678, 5126083 | The checker's consumer of a compacted topic does not reach the end, because its Fetch requests time out after 1 s. The cause is not traced. |
+
+## Seed 7002648, and the size of a read
+
+On `611850a8` its only pass freed one segment in about 10 s, for the reason above: each unit of a few hundred bytes read the whole log.
+A read for a unit is now limited to the unit's size. That seed passes, as do 5036793, 5112678, 5117238, 5126083 and 5126178, but other changes
+have moved the histories of those five since they failed. The error of the checker remains.

@@ -113,8 +113,13 @@ void CompactionPass::create_worker(Offset rewrite_end) {
   }));
 }
 
-void CompactionPass::process_batches(Offset start, Offset end, BatchJob job, Task on_done) {
-  stream_ = {.position = start, .end = end, .job = job, .on_done = std::move(on_done)};
+void CompactionPass::process_batches(Offset start, Offset end, std::uint64_t size, BatchJob job,
+                                     Task on_done) {
+  stream_ = {.position = start,
+             .end = end,
+             .read_size = std::min<std::uint64_t>(size, kReadSize),
+             .job = job,
+             .on_done = std::move(on_done)};
   read_batches();
 }
 
@@ -127,7 +132,7 @@ void CompactionPass::read_batches() {
   }
   stream_.is_reading = true;
   context_.records.read_batches(
-      stream_.position, kReadSize,
+      stream_.position, stream_.read_size,
       lifetime_->guard_callback([this, start = stream_.position](const Result<Buffer>& batches) {
         stream_.is_reading = false;
         handle_batches(batches, start);
@@ -153,7 +158,7 @@ void CompactionPass::handle_batches(const Result<Buffer>& batches, Offset start)
 void CompactionPass::scan_slice() {
   worker_->select_slice(slice_index_, slice_count_);
   process_batches(
-      {}, worker_->get_plan().scan_end,
+      {}, worker_->get_plan().scan_end, kReadSize,
       [](PassWorker& worker, io::Disk& disk, Bytes batches, Offset /*retained_start*/) {
         return worker.scan_batches(disk, batches);
       },
@@ -207,7 +212,7 @@ void CompactionPass::rewrite_unit() {
   run_job([index](PassWorker& worker, io::Disk& /*disk*/) { return worker.start_unit(index); },
           [=, this] {
             const PassWorker::Unit& unit = worker_->get_units()[index];
-            process_batches(unit.start, unit.end, rewrite_batches, finish_unit);
+            process_batches(unit.start, unit.end, unit.size, rewrite_batches, finish_unit);
           });
 }
 

@@ -35,8 +35,8 @@ class CompactionPass {
   void store_range();
   void commit_range(CompactCommand command);
   // Runs job for the retained batches of [start, end), and then on_done. It reads the next batches
-  // while the job runs.
-  void process_batches(Offset start, Offset end, BatchJob job, Task on_done);
+  // while the job runs. size bounds each read, which can otherwise go far beyond end.
+  void process_batches(Offset start, Offset end, std::uint64_t size, BatchJob job, Task on_done);
   void read_batches();
   void handle_batches(const Result<Buffer>& batches, Offset start);
   // Returns a callback that passes a value on to step, and ends the pass after an error.
@@ -50,6 +50,7 @@ class CompactionPass {
   struct BatchStream {
     Offset position;
     Offset end;
+    std::size_t read_size = 0;
     BatchJob job = nullptr;
     Task on_done;
     bool is_reading = false;
