@@ -243,6 +243,20 @@ TEST(RebootAfterLongAbsence, SurvivesARestartOfThePartnersProcess) {
   expect_known_bug(4243, [&] { EXPECT_TRUE(is_available); });
 }
 
+TEST(EndedPairing, NeedsNoLeaseToExpireBesideAPartnerThatHasLostItsCheckpoint) {
+  FaultCluster cluster;
+  cluster.kill_nodes({3});
+  cluster.run_for(1min);
+  cluster.power_off_nodes({1, 2});
+  for (const std::string& path : cluster.get_files(1).list_files()) {
+    if (path.find("checkpoint") != std::string::npos) cluster.get_files(1).remove_tree(path);
+  }
+  cluster.start_nodes({1, 2, 3});
+  cluster.run_for(15s);
+  const Json reply = cluster.call_admin(2, "node.attest_disk", {{"node_ids", {2}}});
+  expect_known_bug(4260, [&] { EXPECT_EQ(reply.at("failures"), Json::array()); });
+}
+
 TEST(EndedPairing, NeedsNoLeaseToExpireBesideAWipedPartner) {
   FaultCluster cluster;
   cluster.kill_nodes({3});
