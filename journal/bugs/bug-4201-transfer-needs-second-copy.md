@@ -6,5 +6,4 @@
 - **Fix:** `RangeTransfer` goes by increasing offset, and the donor's list makes each replaced file deletable. See [the
   design](../design/range-inventory.md).
 - **Test:** `ReturningMember.NeedsNoSpaceForASecondCopy`. Its peak was 48,280 bytes for a partition of 24,312.
-- **Cost:** two more calls for each file. A transfer drops superseded values before their successors arrive, so a salvage from
-  that member alone can report them as missing.
+- **Cost:** two more calls for each file. The first fix dropped superseded values before their successors arrived, on any disk, which was bug 1234.

@@ -1,5 +1,11 @@
 # Bug 4254: copies of range files can make a nearly full disk full
 
-- **Status:** open, without a scripted test. The fix of [4201](bug-4201-transfer-needs-second-copy.md) has caused it.
-- **Found by** the simulator: `--seed 368 --small-disks` at `14d1554a`. One of about 200 seeds with a compacted topic fails, and none did in 1.6.0.
-- **Cause:** not traced. A member that has lacked space for 15 s may use the reserve of a full disk, which is the first suspect. [The design](../design/range-inventory.md) has the limits that were tried.
+- **Found by** the simulator: `--seed 368 --small-disks` at `14d1554a`, about one of 200 seeds with a compacted topic.
+- **Causes:**
+  1. Since the fix of [4201](bug-4201-transfer-needs-second-copy.md), a member that had lacked space for 15 s used the reserve of a full disk on any disk.
+     In seed 368, the disk became full about 15 s after the member's first refusal.
+  2. A move stops copying segments at a nearly full disk, but copied range files down to the limit of a pass, which is just above a full one.
+     Ordinary appends then filled that disk. Seed 628 showed it once the first cause was fixed.
+- **Fix:** such a member leaves half of the margin above `min_free_space`. Only if its disk has been full while it lacked files may it go on using the reserve:
+  the limit rises when the disk recovers, and that step is what had stopped it in 4201. A learner starts no file on a nearly full disk.
+- **Cost:** a member whose disk has not been full waits while the next file would take more than half of that margin. By default, that is with less than about 100 MiB above `min_free_space`.

@@ -132,6 +132,11 @@ void print_report(const Json& report) {
     make_line_printer("Missing: no survivor can read offsets [{start_offset}, {end_offset}).")(
         range);
   }
+  for (const Json& range : report.at("incomplete_ranges")) {
+    make_line_printer(
+        "Incomplete: offsets [{start_offset}, {end_offset}) lack the keys that were updated later. "
+        "Such a key is absent or outdated unless the copy has that update.")(range);
+  }
   for (const Json& transaction : report.at("undecided_transactions")) {
     make_line_printer(
         "Omitted: no survivor has the end of the transaction of producer {producer_id} from offset "
@@ -140,8 +145,7 @@ void print_report(const Json& report) {
   if (report.at("has_mixed_revisions")) {
     print_line(
         "The records below offset {compacted_end_offset} may come from different compactions, so a "
-        "deleted key may have returned. If the survivor was in a state transfer, a key may be "
-        "absent.");
+        "deleted key may have returned.");
   }
   if (report.at("committed_end_offset") < report.at("end_offset")) {
     print_line(
@@ -211,7 +215,11 @@ Result<> run_salvage(const Arguments& arguments) {
     if (source.at("config").contains(key)) report["omitted_settings"].push_back(key);
   }
   print_result(arguments, report, print_report);
-  return {};
+  if (report.at("incomplete_ranges").empty()) return {};
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "the copy has all that survives, but can lack keys: no survivor has applied the "
+      "compaction of its incomplete_ranges");
 }
 
 }  // namespace

@@ -2,17 +2,31 @@
 
 #include <absl/strings/escaping.h>
 
-#include <map>
-#include <set>
+#include <ranges>
 
 namespace vrlog::cli {
+namespace {
+
+void append_range(OffsetRanges& ranges, Offset start, Offset end) {
+  if (start == end) return;
+  if (ranges.empty() || ranges.back().second != start) ranges.emplace_back(start, end);
+  ranges.back().second = end;
+}
+
+Json format_ranges(const OffsetRanges& ranges) {
+  Json items = Json::array();
+  for (const auto& [start, end] : ranges)
+    items.push_back({{"start_offset", start.value}, {"end_offset", end.value}});
+  return items;
+}
+
+}  // namespace
 
 Result<> SurvivorReader::find_survivors(std::optional<std::int64_t> only_node_id) {
   std::set<std::int64_t> node_ids = partition_.at("replicas");
   node_ids.merge(partition_.at("target_nodes").get<std::set<std::int64_t>>());
   if (only_node_id) node_ids = {*only_node_id};
   std::set<Offset> committed_ends;
-  std::map<std::int64_t, std::uint64_t> revisions;
   std::vector<std::string> failures;
   std::tuple<ReplicaRead::LogView, std::uint64_t, std::int64_t> highest_rank;
   for (const std::int64_t node_id : node_ids) {
@@ -28,13 +42,13 @@ Result<> SurvivorReader::find_survivors(std::optional<std::int64_t> only_node_id
       committed_end_ = std::max(committed_end_, read->committed_end);
       committed_ends.insert(read->committed_end);
       compacted_end_ = std::max(compacted_end_, read->compacted_end);
-      revisions[node_id] = read->revision;
+      applied_revisions_[node_id] = read->revision;
     } else {
       failures.push_back(read.error().message);
     }
   }
   std::ranges::sort(survivors_, std::greater{},
-                    [&](std::int64_t id) { return std::pair(revisions.at(id), -id); });
+                    [&](std::int64_t id) { return std::pair(applied_revisions_.at(id), -id); });
   position_ = start_;
   for (const Offset end : committed_ends) {
     if (end > start_) TRY(compare_batches(end - 1));
@@ -69,7 +83,9 @@ Result<Buffer> SurvivorReader::read_batches() {
     const ReplicaRead read = TRY(read_survivors());
     if (!read.damage_end) {
       const bool is_compacted = position_ < read.compacted_end;
+      const Offset start = position_;
       Buffer batches = accept_batches(read);
+      if (read.is_incomplete) append_range(incomplete_ranges_, start, position_);
       if (!batches.empty() || !is_compacted) return batches;
       continue;
     }
@@ -78,19 +94,36 @@ Result<Buffer> SurvivorReader::read_batches() {
   }
 }
 
+Result<SurvivorReader::ReplicaRead> SurvivorReader::read_survivor(std::int64_t node_id) {
+  ReplicaRead read = TRY(read_replica(node_id, position_));
+  std::uint64_t& applied_revision = applied_revisions_.at(node_id);
+  // A replica that is not sealed goes on compacting.
+  if (read.revision > applied_revision)
+    applied_revision = TRY(read_replica(node_id, Offset{INT64_MAX})).revision;
+  read.is_incomplete = read.revision > std::ranges::max(std::views::values(applied_revisions_));
+  if (read.revision > applied_revision) read.revision = 0;
+  return read;
+}
+
 Result<SurvivorReader::ReplicaRead> SurvivorReader::read_survivors() {
   std::vector<ReplicaRead> reads;
+  std::optional<ReplicaRead> incomplete_read;
   for (const std::int64_t node_id : survivors_) {
-    ReplicaRead read = TRY(read_replica(node_id, position_));
+    ReplicaRead read = TRY(read_survivor(node_id));
     committed_end_ = std::max(committed_end_, read.committed_end);
     if (read.start > position_) {
       read.damage_end = read.start;
       read.batches = {};
     }
+    if (read.is_incomplete && !read.damage_end) {
+      if (!incomplete_read) incomplete_read = std::move(read);
+      continue;
+    }
     if (read.committed_end > position_ && !read.batches.empty()) return read;
     if (read.compacted_end > position_ && !read.damage_end) return read;
     reads.push_back(std::move(read));
   }
+  if (incomplete_read) return *incomplete_read;
   // The logs of one view are prefixes of each other, and have every record of earlier commits.
   const auto last_view = std::ranges::max_element(reads, {}, &ReplicaRead::log_view)->log_view;
   ReplicaRead result;
@@ -103,16 +136,13 @@ Result<SurvivorReader::ReplicaRead> SurvivorReader::read_survivors() {
 }
 
 Json SurvivorReader::make_report() const {
-  Json missing_ranges = Json::array();
-  for (const auto& [start, end] : missing_ranges_) {
-    missing_ranges.push_back({{"start_offset", start.value}, {"end_offset", end.value}});
-  }
   return {{"surviving_nodes", survivors_},
           {"unreachable_nodes", unreachable_nodes_},
           {"start_offset", start_.value},
           {"committed_end_offset", committed_end_.value},
           {"end_offset", position_.value},
-          {"missing_ranges", missing_ranges},
+          {"missing_ranges", format_ranges(missing_ranges_)},
+          {"incomplete_ranges", format_ranges(incomplete_ranges_)},
           {"compacted_end_offset", compacted_end_.value},
           {"has_mixed_revisions", revisions_.size() > 1 || revisions_.contains(0)}};
 }
@@ -173,12 +203,7 @@ Buffer SurvivorReader::accept_batches(const ReplicaRead& read) {
 }
 
 void SurvivorReader::skip_to_offset(Offset offset) {
-  if (offset == position_) return;
-  if (missing_ranges_.empty() || missing_ranges_.back().second != position_) {
-    missing_ranges_.emplace_back(position_, offset);
-  }
-  missing_ranges_.back().second = offset;
-  position_ = offset;
+  append_range(missing_ranges_, std::exchange(position_, offset), offset);
 }
 
 }  // namespace vrlog::cli

@@ -1,10 +1,13 @@
 #pragma once
+#include <map>
 #include <set>
 
 #include "cli/admin_client.h"
 #include "storage/segment/batch_view.h"
 
 namespace vrlog::cli {
+
+using OffsetRanges = std::vector<std::pair<Offset, Offset>>;
 
 // Reads a partition in offset order from the replicas that still answer. Each offset comes from any
 // replica that stores it as committed, and past those from the most recent log.
@@ -41,9 +44,13 @@ class SurvivorReader {
     std::optional<Offset> damage_end;
     Offset compacted_end;
     std::uint64_t revision = 0;
+    // No survivor has applied the compaction that has produced the batches.
+    bool is_incomplete = false;
   };
 
   Result<ReplicaRead> read_replica(std::int64_t node_id, Offset offset);
+  // Reads at position_. The revision of the result is 0 unless that node has applied it.
+  Result<ReplicaRead> read_survivor(std::int64_t node_id);
   // Returns the batches at position_, or else the first offset after it that a survivor may have.
   Result<ReplicaRead> read_survivors();
   // Fails if two survivors have different batches at offset.
@@ -61,7 +68,9 @@ class SurvivorReader {
   Offset committed_end_;
   Offset position_;
   Offset last_compacted_end_;
-  std::vector<std::pair<Offset, Offset>> missing_ranges_;
+  OffsetRanges missing_ranges_;
+  OffsetRanges incomplete_ranges_;
+  std::map<std::int64_t, std::uint64_t> applied_revisions_;
   // The highest of any survivor, and the revisions that have supplied the records below it.
   Offset compacted_end_;
   std::set<std::uint64_t> revisions_;

@@ -159,6 +159,7 @@ Result<> SegmentRecordStore::append_chunk(const vsr::RecordChunk& chunk) {
 }
 
 void SegmentRecordStore::discard_records(Offset start) {
+  context_.ranges.review_space();
   segments_.get_retention().advance_start(start);
   segments_.get_retention().delete_expired_segments();
 }

@@ -46,12 +46,14 @@ class RangeStore {
   virtual bool is_empty() const = 0;
   // Returns the complete files in the directory, whether or not the applied state names them.
   virtual std::vector<format::RangeFile> list_stored_files() const = 0;
-  // Returns the offset from which the replaced segments stay, because a file is absent or damaged.
+  // Returns the offset from which the replaced segments stay, because a file is absent or damaged,
+  // or a state transfer is unfinished.
   virtual std::optional<Offset> find_kept_segment_start() const = 0;
   // Fails if an offered file would take space that the replica cannot free by storing it.
   virtual Result<> check_offer(const format::RangeFile& file) const = 0;
 
   // Deletes the files that ranges has replaced or expired, as soon as the rule above allows it.
+  // Those of the applied state stay until it reaches that revision, unless the disk lacks space.
   // Returns false, and ignores ranges, if the applied state is newer.
   virtual bool adopt_donor_ranges(CommittedRanges ranges) = 0;
   // Makes the segments durable, before a state transfer continues behind their end.

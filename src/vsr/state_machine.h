@@ -48,8 +48,9 @@ class StateMachineHost {
   // Whether so many members have a full disk that the others are no majority. Unlike is_disk_full,
   // neither a handover nor the return of a member can end it.
   virtual bool lacks_majority_with_space() const { return is_disk_full(); }
-  // These two depend only on this replica's own disk. The first is about the records of a state
-  // transfer, and the second about a repair that extends a file.
+  // These depend only on this replica's own disk. The second is about the records of a state
+  // transfer, and the third about a repair that extends a file.
+  virtual bool is_disk_nearly_full() const { return is_disk_full(); }
   virtual bool has_transfer_space() const { return !is_disk_full(); }
   virtual bool has_repair_space() const { return true; }
   // Once this is true the state machine acknowledges no append, not even a duplicate.

@@ -1,4 +1,5 @@
 // No repair, transfer, refill or restore may remove or overlook the last copy of compacted records.
+#include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
 
 #include "compaction_cluster.h"
@@ -13,6 +14,8 @@ using testing::HasSubstr;
 using testing::SizeIs;
 
 constexpr int kKeyCount = 40;
+// With so many bytes available, a disk is nearly full and not full.
+constexpr std::uint64_t kNearlyFullSize = 2 << 20;
 
 class LastCompactedCopy : public Compaction {
  protected:
@@ -152,6 +155,7 @@ TEST_P(ReturningMember, NeedsNoSpaceForASecondCopy) {
   append_texts(1, {"last=2"});
   cluster.run_for(10s);
   const std::uint64_t size = std::max(measure_record_files(1), measure_record_files(3));
+  cluster.get_files(3).set_capacity(cluster.get_files(3).get_used_bytes() + kNearlyFullSize);
   std::uint64_t peak_size = 0;
   cluster.start_nodes({3});
   std::ignore = cluster.world.run_until(
@@ -213,6 +217,104 @@ TEST_F(LastCompactedCopy, OfAnUnfinishedTransferIsSalvaged) {
     EXPECT_NE(reply.at("batches"), "") << "offset=" << offset;
     EXPECT_TRUE(reply.at("damage_end_offset").is_null()) << "offset=" << offset;
   }
+}
+
+// Node 3 misses the passes that replace all of its records, and their successors.
+class InterruptedTransfer : public LastCompactedCopy {
+ protected:
+  void SetUp() override {
+    append_table();
+    compact_table();
+    append_texts(1, {"uncompacted=1"});
+    cluster.run_for(100ms);
+    old_records = read_log(1);
+    cluster.stop_nodes({3});
+    append_keys(1, kKeyCount, 2000);
+    append_texts(1, {"uncompacted=2", "last=2"});
+    cluster.run_for(10s);
+    append_texts(1, {"next=1"});
+    cluster.run_for(10s);
+    cluster.call_admin(
+        5, "topic.alter",
+        {{"name", "events"},
+         {"config", {{"min.compaction.lag.ms", 3'600'000}, {"max.compaction.lag.ms", 3'600'000}}}});
+    cluster.run_for(5s);
+    for (int index = 0; index < 20; ++index)
+      append_texts(1, {fmt::format("later{}={}", index, make_filler(500, index))});
+    cluster.run_for(5s);
+  }
+
+  // Ends the transfer of node 3 once it has the files, and has begun to store the segments.
+  void interrupt_transfer() {
+    const std::int64_t start = read_replica(1, INT64_MAX).at("compacted_end_offset");
+    const auto is_imported = [&](const std::string& path) {
+      return path.ends_with(".segment") && std::stoll(path.substr(path.rfind('/') + 1)) >= start;
+    };
+    cluster.start_nodes({3});
+    ASSERT_TRUE(cluster.world.run_until(
+        [&] { return std::ranges::any_of(cluster.get_files(3).list_files(), is_imported); }));
+    cluster.cut_links({3}, {1, 2});
+    cluster.run_for(5s);
+  }
+
+  // Returns the records that salvage reads from node 3, which must report no damage.
+  Values read_surviving_records() {
+    Values texts;
+    for (std::int64_t offset = 0, previous = -1; std::exchange(previous, offset) < offset;) {
+      const Json reply = read_replica(3, offset);
+      EXPECT_TRUE(reply.at("damage_end_offset").is_null()) << "offset=" << offset;
+      std::string batches;
+      EXPECT_TRUE(absl::Base64Unescape(reply.at("batches").get<std::string>(), &batches));
+      if (batches.empty())
+        offset = std::max<std::int64_t>(offset, reply.at("compacted_end_offset"));
+      EXPECT_TRUE(
+          partition::for_each_record(to_bytes(batches), [&](const partition::Record& record) {
+            texts.push_back(fmt::format("{}={}", record.key.value(), record.value.value()));
+            offset = record.offset.value + 1;
+          }));
+    }
+    return texts;
+  }
+
+  void expect_old_and_new_records() {
+    const Values records = read_surviving_records();
+    EXPECT_THAT(records, testing::IsSupersetOf(old_records));
+    EXPECT_THAT(records, testing::Contains("uncompacted=2"));
+  }
+
+  void expect_completed_transfer() {
+    cluster.heal_links();
+    cluster.wait_until([&] { return is_in_sync(3); }, "the transfer");
+    expect_identical_files({1, 2, 3});
+    EXPECT_LT(measure_record_files(3), measure_record_files(1) + 4096);
+  }
+
+  Values old_records;
+};
+
+// Bug 1234.
+TEST_F(InterruptedTransfer, KeepsTheRecordsOfTheAppliedState) {
+  interrupt_transfer();
+  expect_old_and_new_records();
+  expect_completed_transfer();
+}
+
+TEST_F(InterruptedTransfer, KeepsThemThroughAReboot) {
+  interrupt_transfer();
+  cluster.power_off_nodes({3});
+  cluster.start_nodes({3});
+  cluster.run_for(5s);
+  expect_old_and_new_records();
+  expect_completed_transfer();
+}
+
+TEST_F(InterruptedTransfer, OnANearlyFullDiskNamesTheRevisionThatItHasNotApplied) {
+  cluster.get_files(3).set_capacity(cluster.get_files(3).get_used_bytes() + kNearlyFullSize);
+  interrupt_transfer();
+  EXPECT_THAT(read_surviving_records(), testing::Not(testing::Contains(old_records.front())));
+  EXPECT_GT(read_replica(3, old_records.size() * 2).at("revision"),
+            read_replica(3, INT64_MAX).at("revision"));
+  expect_completed_transfer();
 }
 
 // Bug 1206.

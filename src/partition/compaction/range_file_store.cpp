@@ -1,6 +1,7 @@
 #include "partition/compaction/range_file_store.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/log.h"
 #include "base/probe.h"
@@ -20,8 +21,8 @@ constexpr std::size_t kMaxIndexCount = 8;
 constexpr std::size_t kVerificationStepSize = std::size_t{2} << 20U;
 // As for the damaged bytes of a segment.
 constexpr std::size_t kMaxDamagedReadSize = std::size_t{4} << 20U;
-// A member that has lacked the space for a committed file this long may use a full disk's reserve.
-// Only that file frees its predecessors, and a pass or a move holds space for less time.
+// A member that has lacked the space for a committed file this long may go below the limit of a
+// pass. Only that file frees its predecessors, and a pass or a move holds space for less time.
 constexpr Duration kShortageTimeout = 15s;
 
 }  // namespace
@@ -75,7 +76,10 @@ void RangeFileStore::handle_inventory_change() {
   inventory_.update_absent_files();
   segments_.get_retention().set_deletion_limit(inventory_.find_kept_segment_start());
   if (inventory_.needs_checkpoint()) host_.request_checkpoint();
-  if (!inventory_.has_absent_file()) shortage_time_.reset();
+  if (!inventory_.has_absent_file()) {
+    shortage_time_.reset();
+    was_disk_full_ = false;
+  }
   if (had_missing_file || has_missing_file()) host_.request_repair();
 }
 
@@ -87,8 +91,22 @@ void RangeFileStore::handle_checkpoint_durable() {
 bool RangeFileStore::adopt_donor_ranges(vsr::CommittedRanges ranges) {
   const bool is_adopted = inventory_.adopt_donor_ranges(std::move(ranges));
   handle_inventory_change();
+  review_space();
   delete_replaced_files();
   return is_adopted;
+}
+
+void RangeFileStore::review_space() {
+  const bool has_kept_records = inventory_.keeps_applied_records();
+  inventory_.set_space_shortage(shortage_time_ || host_.is_disk_nearly_full());
+  if (has_kept_records == inventory_.keeps_applied_records()) return;
+  handle_inventory_change();
+  if (!has_kept_records) return;
+  hit_probe<"partition.applied_records_released">();
+  log_info("event=replaced_records_released group={} revision={}", group_,
+           log_.compaction.revision);
+  delete_replaced_files();
+  segments_.get_retention().delete_expired_segments();
 }
 
 // On a full disk it does not wait, because the next file may be what frees that disk.
@@ -109,7 +127,7 @@ Result<> RangeFileStore::check_offer(const RangeFile& file) const {
   if (inventory_.is_replaced_by_donor(file))
     return make_error(ErrorCode::kUnavailable, "revision={} is replaced already", file.revision);
   const storage::SegmentTable& table = segments_.get_table();
-  const std::optional<Offset> kept_start = inventory_.find_kept_segment_start();
+  const std::optional<Offset> kept_start = inventory_.find_unreplaced_start();
   if (!kept_start || file.start <= *kept_start || file.start >= table.get_end()) return {};
   return make_error(ErrorCode::kUnavailable, "it first needs the compacted records at offset={}",
                     *kept_start);
@@ -243,7 +261,7 @@ void RangeFileStore::start_rebuild(const RangeFile& file, Offset start, Callback
   if (!log_.compaction.has_file(file))
     return on_done(make_error(ErrorCode::kNotFound, "the file is replaced"));
   const storage::RecordInventory inventory{list_files(), log_.compaction.end_offset,
-                                           list_stored_files()};
+                                           log_.compaction.revision, list_stored_files()};
   continue_rebuild(
       std::make_shared<RangeRebuilder>(directory_, group_, inventory,
                                        log_.compaction.list_ranges_from(file.end - 1).front(),
@@ -269,12 +287,18 @@ void RangeFileStore::continue_rebuild(std::shared_ptr<RangeRebuilder> rebuilder,
 }
 
 // reserved_disk_size is about twice the space that a full disk has left. Compaction is what frees
-// such a disk, so it may use three quarters of that space. Only an urgent file makes another disk
-// full, until its predecessors are deleted.
+// such a disk, so it may use three quarters of that space. No file makes another disk full, because
+// that state ends only at half of reserved_disk_size: an urgent one leaves half of that margin. A
+// replica that has started to free a full disk may finish, although its disk has recovered since.
 std::function<Result<>(io::Disk&, std::uint64_t)> RangeFileStore::make_space_check(
     bool is_urgent) const {
-  const std::uint64_t reserved_size =
-      cache_.get_options().reserved_disk_size / (is_urgent || host_.is_disk_full() ? 8 : 2);
+  const storage::SegmentOptions& options = cache_.get_options();
+  std::uint64_t reserved_size = options.reserved_disk_size / 2;
+  if (host_.is_disk_full() || (is_urgent && was_disk_full_)) {
+    reserved_size /= 4;
+  } else if (is_urgent) {
+    reserved_size = std::midpoint(reserved_size, options.min_available_size);
+  }
   return [directory = directory_, reserved_size](io::Disk& disk, std::uint64_t size) -> Result<> {
     if (TRY(disk.get_space(directory)).available_bytes >= reserved_size + size) return {};
     return make_error(ErrorCode::kNoSpace, "fewer than {} bytes are available in {}",
@@ -285,8 +309,18 @@ std::function<Result<>(io::Disk&, std::uint64_t)> RangeFileStore::make_space_che
 void RangeFileStore::import_blocks(const RangeFile& file, std::uint64_t position, Buffer blocks,
                                    Callback on_done) {
   if (is_closed_) return;
+  // A move ends at a nearly full disk, as it does for segments. The rest is for the node's members.
+  if (position == 0 && !host_.has_transfer_space() && !host_.is_disk_full()) {
+    return cache_.get_loop().defer_task(
+        lifetime_.guard_callback([this, on_done = std::move(on_done)]() mutable {
+          on_done(make_error(ErrorCode::kNoSpace,
+                             "cannot import a range file of group={}: the disk is nearly full",
+                             group_));
+        }));
+  }
   inventory_.start_import(file);
   const std::size_t size = blocks.size();
+  was_disk_full_ |= host_.is_disk_full() && inventory_.has_absent_file();
   const bool is_urgent =
       shortage_time_ &&
       cache_.get_loop().get_monotonic_time() - *shortage_time_ > kShortageTimeout &&

@@ -39,6 +39,8 @@ class RangeFileStore final : public vsr::RangeStore {
   void start_leading();
   void handle_checkpoint_start() { inventory_.start_checkpoint(); }
   void handle_checkpoint_durable();
+  // Deletes the records that only a state transfer has kept, if the disk now lacks space.
+  void review_space();
   // Runs after each repair.
   void set_repair_listener(Task listener) { repair_listener_ = std::move(listener); }
 
@@ -131,6 +133,8 @@ class RangeFileStore final : public vsr::RangeStore {
   Verification scrub_;
   // Since when a committed file has lacked space.
   std::optional<MonotonicTime> shortage_time_;
+  // An import has seen a full disk since the replica last had all committed files.
+  bool was_disk_full_ = false;
   // Each is created by its first job.
   std::unique_ptr<io::DiskQueue> rebuild_queue_;
   std::unique_ptr<io::DiskQueue> read_queue_;

@@ -55,6 +55,11 @@ bool RangeInventory::adopt_donor_ranges(vsr::CommittedRanges ranges) {
   return donor_.has_value();
 }
 
+bool RangeInventory::keeps_applied_records() const {
+  return donor_ && donor_->revision > log_.compaction.revision &&
+         log_.start_offset < log_.end_offset && !lacks_space_;
+}
+
 void RangeInventory::update_absent_files() {
   const auto is_settled = [this](const RangeFile& file) {
     return has_file(file) || file.end <= log_.start_offset || is_replaced_by_donor(file);
@@ -118,6 +123,9 @@ std::vector<RangeFile> RangeInventory::list_complete_files() const {
 std::vector<RangeFile> RangeInventory::list_deletable_files() const {
   std::vector<RangeFile> files;
   for (const auto& [file, state] : files_) {
+    if (keeps_applied_records() && state != FileState::kIncomplete &&
+        log_.compaction.has_file(file))
+      continue;
     const bool is_replaced =
         is_replaced_by_donor(file) || (released_files_.contains(file) && is_obsolete(file));
     if (is_replaced && (state == FileState::kIncomplete || !is_predecessor(file) ||
@@ -145,6 +153,12 @@ bool RangeInventory::duplicates_applied_records(const RangeFile& file) const {
 }
 
 std::optional<Offset> RangeInventory::find_kept_segment_start() const {
+  const std::optional<Offset> start = find_unreplaced_start();
+  if (!keeps_applied_records()) return start;
+  return std::min(start.value_or(Offset{INT64_MAX}), log_.get_segment_start());
+}
+
+std::optional<Offset> RangeInventory::find_unreplaced_start() const {
   const auto file = std::ranges::upper_bound(absent_files_, segments_.get_first_base_offset(), {},
                                              &RangeFile::end);
   if (file == absent_files_.end()) return std::nullopt;

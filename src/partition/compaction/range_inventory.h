@@ -14,7 +14,9 @@ namespace vrlog::partition {
 // deleted: those whose offsets have expired, or whose committed replacement is intact beside them.
 // It does no I/O.
 //
-// The committed files are those of the applied state or, during a state transfer, of the donor.
+// The committed files are those of the applied state or, during a state transfer, of the donor. A
+// donor's file lacks the values that later offsets replace, so the records of the applied state
+// stay until the donor's revision is applied, unless the disk lacks space.
 class RangeInventory {
  public:
   using RangeFile = format::RangeFile;
@@ -35,6 +37,9 @@ class RangeInventory {
   // See vsr::RangeStore::adopt_donor_ranges.
   bool adopt_donor_ranges(vsr::CommittedRanges ranges);
   void forget_donor_ranges() { donor_.reset(); }
+  void set_space_shortage(bool lacks_space) { lacks_space_ = lacks_space; }
+  // Whether only a shortage of space would let the replica delete records of its applied state.
+  bool keeps_applied_records() const;
   // Follows each of the changes above, and updates the two lists below.
   void update_absent_files();
   bool has_absent_file() const { return !absent_files_.empty(); }
@@ -57,6 +62,8 @@ class RangeInventory {
   std::vector<RangeFile> list_deletable_files() const;
   // Returns the offset from which the segments stay, because a committed file is not intact. All
   // later segments stay too: they have the markers of its transactions.
+  std::optional<Offset> find_unreplaced_start() const;
+  // Returns that offset, or the start of the applied segments if it is lower and they are kept.
   std::optional<Offset> find_kept_segment_start() const;
   // Whether file is committed and not intact, and a segment or another file has some of its
   // offsets.
@@ -73,6 +80,7 @@ class RangeInventory {
   // file already, it counts toward a majority only after another import.
   std::optional<RangeFile> last_found_file_;
   std::optional<vsr::CommittedRanges> donor_;
+  bool lacks_space_ = false;
   // The committed files that are not intact, by increasing offset.
   std::vector<RangeFile> absent_files_;
   std::vector<RangeFile> missing_files_;

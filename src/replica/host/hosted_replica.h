@@ -186,6 +186,9 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
         replica_.count_full_peers() + (context_.store.is_disk_full() ? 1 : 0);
     return 2 * full_count >= replica_.get_membership().members.size();
   }
+  bool is_disk_nearly_full() const override {
+    return context_.store.is_disk_full() || context_.store.is_disk_nearly_full();
+  }
   bool has_transfer_space() const override {
     return !context_.store.is_disk_full() && !is_move_short_of_space();
   }

@@ -27,6 +27,7 @@ storage::SegmentOptions make_segment_options(const HostOptions& options,
                                              std::uint32_t shard_count) {
   storage::SegmentOptions segments = options.segments;
   segments.reserved_disk_size = storage::get_nearly_full_threshold(options.storage, shard_count);
+  segments.min_available_size = options.storage.min_available_bytes;
   return segments;
 }
 

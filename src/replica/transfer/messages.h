@@ -152,7 +152,8 @@ struct SalvageRecords {
     // Below it, compaction has removed the offsets between start and the batches, and between them.
     // A reply from there without batches or damage means that no record remains below it.
     Offset compacted_end;
-    // That of the compacted records, or 0 if it is unknown.
+    // That of the compacted records, or 0 if it is unknown. For a file of a state transfer or an
+    // offer, it is above that of a reply at the end of the log.
     std::uint64_t revision = 0;
 
     static void visit_fields(auto& self, auto& field) {

@@ -17,12 +17,18 @@ RangeTransfer::RangeTransfer(ReplicaContext& context, TransferLimiter& limiter,
 void RangeTransfer::copy_files(Offset donor_start, vsr::RangeStore::Callback on_done) {
   donor_start_ = donor_start;
   on_done_ = std::move(on_done);
-  read_revision();
+  // Raising the start of the segments beyond their end drops the batches that are not written yet.
+  const vsr::OffsetRange stored = records_.get_stored_range();
+  if (stored.start == stored.end || stored.end >= donor_start) return read_revision();
+  store_.sync_replaced_records(lifetime_.guard_callback([this] { read_revision(); }));
 }
 
 // A command that leaves no file raises the revision too, and only this reply has it.
 void RangeTransfer::read_revision() {
-  if (store_.is_empty() && store_.get_end_and_revision().second == 0) return list_files(0);
+  const bool replaces_segments =
+      records_.get_retained_start() < std::min(donor_start_, protocol_.get_applied_end_offset());
+  if (!replaces_segments && store_.is_empty() && store_.get_end_and_revision().second == 0)
+    return list_files(0);
   const auto on_reply = [this](const Result<SalvageRecords::Reply>& reply) {
     if (!reply) return finish_transfer(tl::make_unexpected(reply.error()));
     list_files(reply->revision);

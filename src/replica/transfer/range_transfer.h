@@ -9,8 +9,9 @@
 namespace vrlog::replica {
 
 // The part of a state transfer that copies the donor's range files. It goes by increasing offset,
-// and deletes what each file replaces before it copies the next, so it needs as much space as a
-// compaction pass. It lists the files again after each, because the donor goes on compacting.
+// and on a nearly full disk deletes what each file replaces before it copies the next, so it needs
+// as much space as a compaction pass. It lists the files again after each, because the donor goes
+// on compacting.
 class RangeTransfer {
  public:
   RangeTransfer(ReplicaContext& context, TransferLimiter& limiter, const vsr::Replica& protocol,

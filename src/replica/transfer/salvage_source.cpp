@@ -7,25 +7,6 @@ namespace {
 
 constexpr std::size_t kChunkSize = 1 << 20;
 
-// The record store refuses a damaged range until it is repaired, which can take a peer.
-void read_damaged_range(HostedReplica& replica, vsr::OffsetRange range, SalvageRecords::Reply reply,
-                        CallCallback on_done) {
-  const auto batches = std::make_shared<Result<Buffer>>();
-  const GroupId group = replica.get_group();
-  replica.get_store().submit_replica_work(
-      group,
-      [=](io::Disk& disk, const std::string& path) {
-        *batches = storage::SalvageReader(storage::get_segment_path(path), group)
-                       .read_range(disk, {range.start, range.end});
-        return Result<>();
-      },
-      [batches, range, reply = std::move(reply), on_done = std::move(on_done)]() mutable {
-        if (!*batches) return on_done(make_call_failure(batches->error()));
-        add_stored_batches(**batches, range, reply);
-        on_done(std::move(reply));
-      });
-}
-
 // The records of an interrupted state transfer were committed, so they take precedence over
 // entries.
 void read_unconfirmed_tail(HostedReplica& replica, Offset start, SalvageRecords::Reply reply,
@@ -59,7 +40,7 @@ void add_salvaged_range(const storage::SalvagedRange& range, SalvageRecords::Rep
   reply.damage_end = range.damage_end;
   if (range.damage_end) return;
   reply.compacted_end = range.compacted_end;
-  if (!range.is_listed) reply.revision = 0;
+  if (!range.is_listed) reply.revision = range.unapplied_revision;
 }
 
 void add_entry_batches(const GroupType& type, std::span<const format::Entry> entries, Offset start,
@@ -80,24 +61,6 @@ void add_entry_batches(const GroupType& type, std::span<const format::Entry> ent
 
 namespace {
 
-void read_segments(HostedReplica& replica, Offset start, SalvageRecords::Reply reply,
-                   CallCallback on_done) {
-  vsr::RecordStore& records = *replica.get_machine().get_record_store();
-  if (start >= reply.stored.end)
-    return read_unconfirmed_tail(replica, start, std::move(reply), std::move(on_done));
-  auto on_chunk = [&replica, &records, start, reply,
-                   on_done = std::move(on_done)](const Result<vsr::RecordChunk>& chunk) mutable {
-    if (chunk) {
-      reply.batches = chunk->bytes;
-      return on_done(std::move(reply));
-    }
-    const std::optional<vsr::OffsetRange> damage = records.find_damaged_range(start);
-    if (!damage || damage->start != start) return on_done(make_call_failure(chunk.error()));
-    read_damaged_range(replica, *damage, std::move(reply), std::move(on_done));
-  };
-  records.read_chunk(start, kChunkSize, std::move(on_chunk));
-}
-
 // An interrupted state transfer leaves range files and no segments below range.end.
 void read_inventory(HostedReplica& replica, storage::RecordInventory inventory,
                     storage::OffsetInterval range, SalvageRecords::Reply reply,
@@ -115,6 +78,27 @@ void read_inventory(HostedReplica& replica, storage::RecordInventory inventory,
     on_done(std::move(reply));
   };
   replica.get_store().submit_replica_work(group, std::move(read_range), std::move(on_read));
+}
+
+void read_segments(HostedReplica& replica, storage::RecordInventory inventory, Offset start,
+                   SalvageRecords::Reply reply, CallCallback on_done) {
+  vsr::RecordStore& records = *replica.get_machine().get_record_store();
+  if (start >= reply.stored.end)
+    return read_unconfirmed_tail(replica, start, std::move(reply), std::move(on_done));
+  auto on_chunk = [&replica, &records, inventory = std::move(inventory), start, reply,
+                   on_done = std::move(on_done)](const Result<vsr::RecordChunk>& chunk) mutable {
+    if (chunk) {
+      reply.batches = chunk->bytes;
+      return on_done(std::move(reply));
+    }
+    const std::optional<vsr::OffsetRange> damage = records.find_damaged_range(start);
+    if (!damage || damage->start != start) return on_done(make_call_failure(chunk.error()));
+    // The record store refuses the range until it is repaired, which can take a peer. After a boot,
+    // the gap between the applied segments and those of a state transfer is such a range too.
+    read_inventory(replica, std::move(inventory), {damage->start, damage->end}, std::move(reply),
+                   std::move(on_done));
+  };
+  records.read_chunk(start, kChunkSize, std::move(on_chunk));
 }
 
 // Returns the first offset from start that a file has.
@@ -159,7 +143,7 @@ void salvage_records(HostedReplica& replica, Offset start, CallCallback on_done)
   const Offset low_watermark = replica.get_type().get_low_watermark(replica.get_machine());
   std::tie(reply.compacted_end, reply.revision) = ranges.get_end_and_revision();
   const Offset segment_start = std::max(segments.start, reply.compacted_end);
-  storage::RecordInventory inventory{ranges.list_files(), reply.compacted_end,
+  storage::RecordInventory inventory{ranges.list_files(), reply.compacted_end, reply.revision,
                                      ranges.list_stored_files(),
                                      ranges.find_kept_segment_start().value_or(segment_start)};
   // Otherwise only retention can have raised the start of the segments.
@@ -176,7 +160,7 @@ void salvage_records(HostedReplica& replica, Offset start, CallCallback on_done)
     return read_behind_segments(replica, std::move(inventory), start, *next, std::move(reply),
                                 std::move(on_done));
   }
-  read_segments(replica, start, std::move(reply), std::move(on_done));
+  read_segments(replica, std::move(inventory), start, std::move(reply), std::move(on_done));
 }
 
 }  // namespace vrlog::replica

@@ -32,8 +32,10 @@ Offset SalvagedRange::get_end() const {
 InventoryReader::InventoryReader(const std::string& directory, GroupId group,
                                  RecordInventory inventory)
     : name_{directory, group}, inventory_(std::move(inventory)), segments_(directory, group) {
-  std::ranges::sort(inventory_.stored_files, std::greater{}, [](const RangeFile& file) {
-    return std::tuple(file.revision, file.leader_epoch, file.start);
+  std::ranges::sort(inventory_.stored_files, std::greater{}, [this](const RangeFile& file) {
+    const bool is_applied = file.revision <= inventory_.revision;
+    return std::tuple(is_applied, is_applied ? file.revision : UINT64_MAX - file.revision,
+                      file.leader_epoch, file.start);
   });
 }
 
@@ -59,8 +61,10 @@ Result<SalvagedRange> InventoryReader::read_range(io::Disk& disk, OffsetInterval
   for (const RangeFile& file : inventory_.stored_files) {
     if (file.start > range.start) damage_end = std::min(damage_end, file.start);
     if (file.start > range.start || file.end <= range.start) continue;
-    if (SalvagedRange read = TRY(read_file(disk, file, range.start)); is_readable(read))
-      return read;
+    SalvagedRange read = TRY(read_file(disk, file, range.start));
+    if (file.revision > inventory_.revision.value_or(UINT64_MAX))
+      read.unapplied_revision = file.revision;
+    if (is_readable(read)) return read;
   }
   // A file can have ended this batch early, and then shows that its other records are removed.
   if (first < range.start) return SalvagedRange{.batches = batches};

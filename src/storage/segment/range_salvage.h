@@ -16,6 +16,8 @@ struct RecordInventory {
   // have no records. Without a state, nothing shows which offsets those are.
   std::vector<format::RangeFile> listed_files;
   Offset compacted_end;
+  // That of the applied state.
+  std::optional<std::uint64_t> revision;
   // All in the directory: also those that are replaced, offered or copied by a state transfer.
   std::vector<format::RangeFile> stored_files;
   // From this offset on, a segment takes precedence over a range file.
@@ -39,12 +41,16 @@ struct SalvagedRange {
   Offset compacted_end;
   // The result agrees with the applied state.
   bool is_listed = false;
+  // That of the file if it is above the applied one, or else 0. Such a file can lack a key whose
+  // later value the replica does not have.
+  std::uint64_t unapplied_revision = 0;
 
   // Returns where the next read starts.
   Offset get_end() const;
 };
 
-// Takes each offset from the listed file, or else from a segment, or else from the newest file.
+// Takes each offset from the listed file, or else from a segment, or else from the newest file of
+// an applied revision, or else from the oldest other file, which lacks the fewest keys.
 class InventoryReader {
  public:
   InventoryReader(const std::string& directory, GroupId group, RecordInventory inventory);

@@ -44,6 +44,8 @@ struct SegmentOptions {
   std::size_t overload_compression_count = 1;
   // The rewrite of a segment with deferred blocks leaves this many bytes of the disk available.
   std::uint64_t reserved_disk_size = 0;
+  // With fewer available bytes, the disk is full.
+  std::uint64_t min_available_size = 0;
   // A shard compacts one partition at a time. The keys that exceed this memory go to a file.
   std::size_t compaction_memory_size = std::size_t{64} << 20U;
   // The size of the batches in a range file, and so the free space that a compaction needs.

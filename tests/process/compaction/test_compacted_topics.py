@@ -153,13 +153,53 @@ def test_salvage_reports_only_lost_records_as_missing(cluster):
     arguments = ("partition", "salvage", "events", 0, "--bootstrap", cluster.bootstrap, "--force")
     report = cluster.query_admin(*arguments, "--to", "saved")
     assert (report["record_count"], report["missing_ranges"]) == (4, [])
-    assert not report["has_mixed_revisions"]
+    assert not report["has_mixed_revisions"] and not report["incomplete_ranges"]
     assert [value for _, value in list_records(cluster, "saved")] == ["c2", "d3", "a8", "b10"]
 
     for path in cluster.directory.glob("node-*/data/*/16-0/segments/*.range"):
         path.unlink()
     report = cluster.query_admin(*arguments, "--to", "rest")
     assert report["missing_ranges"] == [{"start_offset": 0, "end_offset": 10}]
+
+
+@pytest.mark.bug(1234)
+def test_salvage_names_the_offsets_of_an_unapplied_compaction(start_cluster):
+    def get_segment_directory(node_id):
+        [directory] = cluster.get_data_directory(node_id).glob("*/16-0/segments")
+        return directory
+
+    def wait_for_range_file(node_id, end_offset):
+        return wait_until(
+            lambda: list(get_segment_directory(node_id).glob(f"*.{end_offset:020}.*.range")),
+            f"a range file up to offset {end_offset}")
+
+    cluster = start_cluster(5)
+    cluster.run_admin("cluster", "set-control-nodes", "--control-nodes=1,2,3", "--force")
+    cluster.create_topic("events", config=COMPACTED)
+    cluster.run_admin("partition", "move", "events", 0, "--force", "--nodes=3,4,5")
+    wait_until(lambda: sorted(cluster.query_admin("topic", "describe", "events")["partitions"][0][
+        "in_sync_replicas"]) == [3, 4, 5], "the move")
+    for lines in (["a:a0", "b:b1"], ["c:c2"]):
+        cluster.produce_lines("events", lines, "--key-separator", ":")
+    wait_for_range_file(3, 2)
+    wait_until(lambda: cluster.query_admin("cluster", "verify")["is_consistent"], "equal states")
+    cluster.run_dev("stop", 3)
+    for lines in (["d:d3", "e:e4"], ["a:a5", "d:d6"]):
+        cluster.produce_lines("events", lines, "--key-separator", ":")
+    wait_until(lambda: [offset for offset, _ in list_records(cluster, "events")] == [1, 2, 4, 5, 6],
+               "compaction")
+    wait_for_range_file(4, 5)
+    cluster.run_dev("stop", 4, 5)
+    # A state transfer stores these files first. They lack the keys "a" and "d".
+    for path in get_segment_directory(4).glob("*.range"):
+        shutil.copy(path, get_segment_directory(3))
+    cluster.run_dev("start", 3)
+
+    report = cluster.query_admin("partition", "salvage", "events", 0, "--to", "saved", "--force",
+                                 "--bootstrap", cluster.bootstrap, expected_status=1)
+    assert cluster.consume_lines("saved") == ["a0", "b1", "c2", "e4"]
+    assert report["incomplete_ranges"] == [{"start_offset": 3, "end_offset": 5}]
+    assert (report["missing_ranges"], report["has_mixed_revisions"]) == ([], True)
 
 
 @pytest.mark.bug(5202)

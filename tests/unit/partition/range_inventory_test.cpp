@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "../../scenarios/known_bug.h"
 #include "test_replica.h"
 
 namespace vrlog::partition {
@@ -20,7 +19,7 @@ RangeFile make_file(std::int64_t start, std::int64_t end, std::uint64_t revision
 
 class TransferredRanges : public PartitionTest {};
 
-// The donor's first file lacks the keys whose later values are in its second.
+// Bug 1234. The donor's first file lacks the keys whose later values are in its second.
 TEST_F(TransferredRanges, OldValuesStayUntilTheirSuccessorsHaveArrived) {
   const RangeFile old_file = make_file(0, 10, 1);
   const std::vector new_files{make_file(0, 10, 2), make_file(10, 20, 3)};
@@ -42,7 +41,11 @@ TEST_F(TransferredRanges, OldValuesStayUntilTheirSuccessorsHaveArrived) {
   inventory.start_import(new_files.front());
   ASSERT_TRUE(inventory.finish_import(new_files.front()));
   inventory.update_absent_files();
-  expect_known_bug(1234, [&] { EXPECT_TRUE(inventory.list_deletable_files().empty()); });
+  EXPECT_TRUE(inventory.list_deletable_files().empty());
+  EXPECT_EQ(inventory.find_kept_segment_start(), old_file.end);
+
+  inventory.set_space_shortage(true);
+  EXPECT_TRUE(inventory.list_deletable_files() == std::vector{old_file});
 }
 
 }  // namespace
