@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/log.h"
 #include "base/probe.h"
 
 namespace vrlog::node {
@@ -24,6 +25,20 @@ bool should_test_loss(const HealthReport& local_report, const PeerHealthMap& pee
            const HealthReport* report = peer.second.find_report(now);
            return report != nullptr && report->is_receiver_delayed;
          });
+}
+
+// The delays are those that this node measures. The verdict uses the peers' measurements.
+void log_latencies(bool is_slow, const HealthReport& local_report, const PeerHealthMap& peers) {
+  std::vector<std::int64_t> delays_us;
+  for (const auto& [node, peer] : peers) {
+    if (const std::optional<Duration> delay = peer.get_delay()) delays_us.push_back(*delay / 1us);
+  }
+  std::ranges::sort(delays_us);
+  log_info(
+      "event=slow_state_changed is_slow={} timer_latency_us={} disk_latency_us={} "
+      "peer_delays_us=[{}]",
+      is_slow, local_report.timer_latency_us.value_or(0), local_report.disk_latency_us.value_or(0),
+      fmt::format("{}", fmt::join(delays_us, ",")));
 }
 
 }  // namespace
@@ -119,6 +134,7 @@ void HealthMonitor::update_state(const HealthReport& local_report, MonotonicTime
     state_.clear_slow_resource();
   }
   if (is_slow() == was_slow) return;
+  log_latencies(is_slow(), local_report, peers_);
   if (is_slow()) hit_probe<"node.slow_node_detected">();
   on_change_();
 }
