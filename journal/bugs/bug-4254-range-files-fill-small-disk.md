@@ -9,3 +9,4 @@
 - **Fix:** such a member leaves half of the margin above `min_free_space`. Only if its disk has been full while it lacked files may it go on using the reserve:
   the limit rises when the disk recovers, and that step is what had stopped it in 4201. A learner starts no file on a nearly full disk.
 - **Cost:** a member whose disk has not been full waits while the next file would take more than half of that margin. By default, that is with less than about 100 MiB above `min_free_space`.
+- **Tests:** `RangeImport.*`.

@@ -35,6 +35,7 @@ class ManualHost : public vsr::StateMachineHost {
   FormatVersion get_format_version() const override { return format_version; }
   LeaderEpoch get_leader_epoch() const override { return leader_epoch; }
   bool is_disk_full() const override { return is_full; }
+  bool has_transfer_space() const override { return !is_full && !is_move_short_of_space; }
   bool is_sealed() const override { return has_seal; }
   bool has_current_settings() const override { return has_control_session; }
   void refuse_requests_in_flight() override { ++in_flight_refusal_count; }
@@ -53,6 +54,7 @@ class ManualHost : public vsr::StateMachineHost {
   LeaderEpoch leader_epoch;
   FormatVersion format_version = format::kFormat1;
   bool is_full = false;
+  bool is_move_short_of_space = false;
   bool has_seal = false;
   bool has_control_session = true;
   int in_flight_refusal_count = 0;
