@@ -8,6 +8,8 @@ namespace {
 
 // The map then takes 272 MiB.
 constexpr std::size_t kMaxKeyCount = 14'000'000;
+// Each doubles the number of attempts. Any further ones count as committed.
+constexpr std::size_t kMaxUndecidedCount = 6;
 
 }  // namespace
 
@@ -15,14 +17,15 @@ RangeRebuilder::RangeRebuilder(const std::string& directory, GroupId group,
                                storage::RecordInventory inventory, const CompactedRange& range,
                                Offset start, Offset log_end)
     : reader_(directory, group, std::move(inventory)),
+      group_(group),
       range_(range),
       start_(start),
-      log_end_(log_end),
-      builder_(group, range.file.start, {Offset{INT64_MAX}}) {}
+      log_end_(log_end) {}
 
 Result<std::optional<Buffer>> RangeRebuilder::advance_rebuild(io::Disk& disk) {
   if (!is_phase_finished()) {
     const storage::SalvagedRange read = TRY(reader_.read_range(disk, {position_, log_end_}));
+    if (read.batches.empty() || position_ < read.compacted_end) abandon_open_transactions();
     if (read.batches.empty()) position_ = read.get_end();
     for (Bytes rest = read.batches; !rest.empty() && !is_phase_finished();) {
       const BatchView batch = storage::take_batch(rest).value();
@@ -37,9 +40,31 @@ Result<std::optional<Buffer>> RangeRebuilder::advance_rebuild(io::Disk& disk) {
     return std::nullopt;
   }
   const format::RangeFile& file = range_.file;
-  BuiltRange built = builder_.finish_range(file.end, file.revision, file.leader_epoch);
+  BuiltRange built = builder_.value().finish_range(file.end, file.revision, file.leader_epoch);
   if (built.command.result && built.command.result->file == file) return std::move(built.blocks);
-  return make_error(ErrorCode::kNotFound, "the replaced records yield another checksum");
+  TRY(select_next_outcomes({ErrorCode::kNotFound, "the replaced records yield another checksum"}));
+  return std::nullopt;
+}
+
+void RangeRebuilder::abandon_open_transactions() {
+  for (const auto& transaction : std::exchange(open_transactions_, {})) {
+    if (undecided_transactions_.size() < kMaxUndecidedCount)
+      undecided_transactions_.emplace_back(transaction, position_);
+  }
+}
+
+Result<> RangeRebuilder::select_next_outcomes(Error error) {
+  if (++abort_mask_ == 1U << undecided_transactions_.size())
+    return tl::make_unexpected(std::move(error));
+  for (std::size_t index = 0; index < undecided_transactions_.size(); ++index) {
+    const auto& [transaction, end] = undecided_transactions_[index];
+    abort_markers_.erase(transaction);
+    if ((abort_mask_ & (1U << index)) != 0) abort_markers_[transaction] = end;
+  }
+  survivors_.clear();
+  phase_ = Phase::kSelectKeys;
+  position_ = start_;
+  return {};
 }
 
 bool RangeRebuilder::is_phase_finished() const {
@@ -54,12 +79,15 @@ Result<> RangeRebuilder::start_next_phase() {
   position_ = phase_ == Phase::kRemoveReplacedKeys ? range_.file.end : start_;
   if (phase_ != Phase::kBuildFile) return {};
   if (survivors_.size() != range_.record_count) {
-    return make_error(ErrorCode::kNotFound, "the replaced records yield {} of record_count={}",
-                      survivors_.size(), range_.record_count);
+    return select_next_outcomes(make_error(ErrorCode::kNotFound,
+                                           "the replaced records yield {} of record_count={}",
+                                           survivors_.size(), range_.record_count)
+                                    .value());
   }
   std::vector<Offset> offsets;
   for (const auto& [hash, offset] : std::exchange(survivors_, {})) offsets.push_back(offset);
-  builder_.set_survivors(std::move(offsets));
+  builder_.emplace(group_, range_.file.start, std::vector{Offset{INT64_MAX}});
+  builder_->set_survivors(std::move(offsets));
   return {};
 }
 
@@ -67,7 +95,7 @@ Result<> RangeRebuilder::start_next_phase() {
 Result<> RangeRebuilder::add_batch(BatchView batch, bool is_compacted) {
   if (phase_ == Phase::kFindAborts) return is_compacted ? Result<>() : track_transaction(batch);
   if (phase_ != Phase::kRemoveReplacedKeys && batch.get_base_offset() >= range_.file.end) return {};
-  if (phase_ == Phase::kBuildFile) return builder_.add_batch(batch);
+  if (phase_ == Phase::kBuildFile) return builder_.value().add_batch(batch);
   if (!is_compacted && !is_visible(batch)) return {};
   TRY(for_each_encoded_record(
       batch, [this](const Record& record, Bytes /*body*/) { add_record(record); }));

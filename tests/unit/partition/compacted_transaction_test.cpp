@@ -99,6 +99,32 @@ TEST_F(CompactedTransaction, RebuildsEachFileFromTheKeptSegments) {
   EXPECT_THAT(backup.list_files(), SizeIs(1));
 }
 
+// Bug 4252. The backup stops inside a transaction, and gets all files but the first in a transfer.
+TEST_F(CompactedTransaction, RebuildsAFileWithoutTheMarkerOfAnAbortedTransaction) {
+  append_updates(60, 60);
+  append_in_transaction("key0=aborted");
+  backup.copy_entries_from(primary);
+  ASSERT_TRUE(backup.write_checkpoint());
+  abort_transaction();
+  append_texts({"key1=replaced", "last=1"});
+  compact_log();
+  vsr::RangeStore& donor = primary.get_store().get_range_store();
+  vsr::RangeStore& store = backup.get_store().get_range_store();
+  const std::vector<format::RangeFile> files = donor.list_files();
+  for (const format::RangeFile& file : std::span(files).subspan(1)) {
+    const Result<Buffer> blocks = primary.wait_for_value<Result<Buffer>>(
+        [&](auto on_done) { donor.export_blocks(file, 0, file.size, on_done); });
+    ASSERT_TRUE(backup.wait_for_value<Result<>>(
+        [&](auto on_done) { store.import_blocks(file, 0, blocks.value(), on_done); }));
+  }
+  ASSERT_TRUE(
+      backup.partition->load_snapshot(primary.save_snapshot(), format::kSupportedVersions.max));
+  const Result<> result = backup.wait_for_value<Result<>>(
+      [&](auto on_done) { store.rebuild_file(files.front(), on_done); });
+  EXPECT_TRUE(result) << result.error().message;
+  EXPECT_THAT(store.list_missing_files(), IsEmpty());
+}
+
 TEST_F(CompactedTransaction, StopsAtAnOpenTransaction) {
   append_texts({"a=1", "a=2", "b=1"});
   append_in_transaction("a=3");
