@@ -6,6 +6,7 @@
 #include "base/varint.h"
 #include "format/features.h"
 #include "partition/expired_producers.h"
+#include "partition/record_batch.h"
 
 namespace vrlog::partition {
 namespace {
@@ -18,6 +19,8 @@ static_assert(kMaxWindowSize <= UINT8_MAX);
 // The append_time of a batch that has its producer's timestamps.
 constexpr std::int64_t kNoAppendTime = -1;
 constexpr std::int64_t kMinTimeUpdateIntervalMs = 60'000;
+// About the number of cache misses that a core can have outstanding.
+constexpr std::size_t kPrefetchCount = 16;
 
 using WindowBytes = std::array<std::uint8_t, kMaxWindowSize>;
 
@@ -140,6 +143,28 @@ std::optional<ProducerPosition> ProducerRows::find_next_position(std::int64_t pr
   const Row* row = table_.find_row(producer_id).row;
   if (row == nullptr) return std::nullopt;
   return ProducerPosition{row->epoch, row->next_sequence};
+}
+
+void ProducerRows::prefetch_producers(Bytes batches) const {
+  std::array<std::int64_t, kPrefetchCount> ids;
+  while (!batches.empty()) {
+    std::size_t count = 0;
+    while (!batches.empty() && count < ids.size()) {
+      const BatchView batch(batches);
+      batches = batches.subspan(batch.get_size());
+      if (batch.is_idempotent() && (count == 0 || ids[count - 1] != batch.get_producer_id()))
+        ids[count++] = batch.get_producer_id();
+    }
+    if (count < 2) return;
+    table_.prefetch_rows(std::span(ids).first(count));
+    for (const std::int64_t id : std::span(ids).first(count)) {
+      const auto [chunk, row] = table_.find_row(id);
+      if (row == nullptr) continue;
+      const Bytes window = chunk->get_window(*row);
+      __builtin_prefetch(&window.front());
+      __builtin_prefetch(&window.back());
+    }
+  }
 }
 
 void ProducerRows::write_row(Table::WritableRow target, const Row& values, Bytes window) {

@@ -39,6 +39,10 @@ class ProducerRows {
   // Returns what follows the producer's last batch.
   std::optional<ProducerPosition> find_next_position(std::int64_t producer_id) const;
 
+  // Loads the rows of the idempotent batches' producers into the processor's cache. With thousands
+  // of producers, one add_batches after another would wait for about five cache misses each.
+  void prefetch_producers(Bytes batches) const;
+
   // batches has 1 to kProducerWindowSize elements. All or none of them have a CRC.
   void add_batches(std::int64_t producer_id, std::int16_t epoch,
                    std::span<const ProducerBatch> batches, LogTime log_time);

@@ -60,6 +60,7 @@ void ProducerTable::select_format(FormatVersion version) {
 }
 
 void ProducerTable::apply_batches(Bytes batches, LogTime log_time) {
+  rows_.prefetch_producers(batches);
   // The batches that one read took from a connection are consecutive, and share one row update.
   std::array<ProducerBatch, kProducerWindowSize> run;
   for (std::size_t run_length = 0; !batches.empty();) {

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "vsr/frozen_state.h"
@@ -60,9 +63,22 @@ class ChunkedTable {
   // Returns null pointers if no row has key.
   ReadableRow find_row(const Key& key) const {
     if (links_.empty()) return {};
-    const Chunk& chunk = *links_[find_link_index(key)].chunk;
-    const auto row = std::ranges::lower_bound(chunk.rows, key, {}, &Row::key);
+    const std::size_t index = find_link_index(key);
+    const Chunk& chunk = *links_[index].chunk;
+    const auto row = chunk.rows.begin() + find_row_index(index, key);
     return row != chunk.rows.end() && row->key == key ? ReadableRow{&chunk, &*row} : ReadableRow{};
+  }
+
+  // Starts loading the rows of keys into the processor's cache, so that their misses overlap.
+  void prefetch_rows(std::span<const Key> keys) const {
+    if (links_.empty()) return;
+    absl::InlinedVector<std::size_t, 16> link_indexes;
+    for (const Key& key : keys)
+      __builtin_prefetch(links_[link_indexes.emplace_back(find_link_index(key))].chunk.get());
+    for (auto index = link_indexes.begin(); const Key& key : keys) {
+      __builtin_prefetch(links_[*index].chunk->rows.data() + estimate_row_index(*index, key));
+      ++index;
+    }
   }
 
   // Inserts the row if it is absent, and marks it as changed.
@@ -75,7 +91,7 @@ class ChunkedTable {
     }
     Chunk& chunk = make_writable(links_[index]);
     std::vector<Row>& rows = chunk.rows;
-    auto row = std::ranges::lower_bound(rows, key, {}, &Row::key);
+    auto row = rows.begin() + find_row_index(index, key);
     const bool is_new = row == rows.end() || row->key != key;
     if (is_new) {
       const std::ptrdiff_t row_index = row - rows.begin();
@@ -164,6 +180,39 @@ class ChunkedTable {
   std::size_t find_link_index(const Key& key) const {
     const auto second = std::next(links_.begin());
     return std::ranges::upper_bound(second, links_.end(), key, {}, &Link::min_key) - second;
+  }
+
+  // Assumes that the keys of the chunk are evenly spaced. The result is 0 for an empty chunk.
+  std::ptrdiff_t estimate_row_index(std::size_t link_index, const Key& key) const
+    requires std::integral<Key>
+  {
+    const Link& link = links_[link_index];
+    const std::vector<Row>& rows = link.chunk->rows;
+    if (rows.empty()) return 0;
+    const auto min_key = static_cast<double>(link_index > 0 ? link.min_key : rows.front().key);
+    const double end_key = link_index + 1 < links_.size()
+                               ? static_cast<double>(links_[link_index + 1].min_key)
+                               : static_cast<double>(rows.back().key) + 1;
+    const auto count = static_cast<double>(rows.size());
+    const double index =
+        (static_cast<double>(key) - min_key) * count / std::max(end_key - min_key, 1.0);
+    return static_cast<std::ptrdiff_t>(std::clamp(index, 0.0, count - 1));
+  }
+
+  // Returns the number of the chunk's rows that precede key. The search widens from an estimate,
+  // because each step of a binary search over the whole chunk misses the cache.
+  std::ptrdiff_t find_row_index(std::size_t link_index, const Key& key) const {
+    const std::vector<Row>& rows = links_[link_index].chunk->rows;
+    auto first = rows.begin();
+    auto last = rows.end();
+    if constexpr (std::integral<Key>) {
+      first = last = rows.begin() + estimate_row_index(link_index, key);
+      for (std::ptrdiff_t step = 1; first != rows.begin() && first->key > key; step *= 2)
+        last = std::exchange(first, first - std::min(step, first - rows.begin()));
+      for (std::ptrdiff_t step = 1; last != rows.end() && last->key < key; step *= 2)
+        first = std::exchange(last, last + std::min(step, rows.end() - last));
+    }
+    return std::ranges::lower_bound(first, last, key, {}, &Row::key) - rows.begin();
   }
 
   Chunk& make_writable(Link& link) {
