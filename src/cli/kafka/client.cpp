@@ -77,6 +77,7 @@ Result<KafkaConnection*> KafkaClient::get_connection(const io::Address& address)
     connections_.emplace(
         address, TRY(KafkaConnection::open_connection(address, credentials_,
                                                       std::min(timeout_, kMaxResponseDelay))));
+    ++connection_count_;
   }
   return &connections_.at(address);
 }

@@ -137,6 +137,8 @@ class KafkaClient {
   std::int8_t get_isolation_level() const { return isolation_level_; }
   // From now on, a broker that does not know topic has stale metadata, which is retriable.
   void expect_topic(const std::string& topic) { expected_topics_.insert(topic); }
+  // Counts every connection that was ever opened.
+  std::uint64_t get_connection_count() const { return connection_count_; }
   Result<io::Address> find_leader(const std::string& topic, std::int32_t partition);
 
   // Retries.
@@ -162,6 +164,7 @@ class KafkaClient {
   // The bootstrap addresses, followed by those of all brokers seen.
   std::vector<io::Address> addresses_;
   std::size_t failure_count_ = 0;
+  std::uint64_t connection_count_ = 0;
   std::int8_t isolation_level_ = 0;
   std::map<io::Address, KafkaConnection> connections_;
   std::map<std::int32_t, io::Address> brokers_;

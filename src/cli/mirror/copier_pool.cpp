@@ -3,7 +3,7 @@
 namespace vrlog::cli {
 
 Result<> CopierPool::start_copiers(MirrorContext& context, const TargetCluster& target,
-                                   const CopyPositions& positions) {
+                                   ProgressTracker& tracker, const CopyPositions& positions) {
   std::vector<CopyPositions> shares(std::min(context.options.thread_count, positions.size()));
   for (std::size_t index = 0; const auto& entry : positions)
     shares[index++ % shares.size()].insert(entry);
@@ -16,6 +16,8 @@ Result<> CopierPool::start_copiers(MirrorContext& context, const TargetCluster& 
                           target, std::move(share), max_request_size)
             .start_reading());
   }
+  // The copiers are connected, so they notice any later restart of a leader.
+  if (TRY(tracker.is_proof_current())) std::ranges::for_each(copiers_, &RecordCopier::adopt_proof);
   for (RecordCopier& copier : copiers_)
     threads_.emplace_back(
         [this, &copier](const std::stop_token& stop) { run_copier(copier, stop); });

@@ -11,9 +11,9 @@ namespace vrlog::cli {
 // Divides the partitions among up to --threads copiers. Its destructor stops them.
 class CopierPool {
  public:
-  // target has no connection yet.
+  // target has no connection yet. positions are those of tracker.
   Result<> start_copiers(MirrorContext& context, const TargetCluster& target,
-                         const CopyPositions& positions);
+                         ProgressTracker& tracker, const CopyPositions& positions);
   // Returns whether all copiers finish within timeout, or the first error of one.
   MirrorResult<bool> wait_for_completion(Duration timeout);
 

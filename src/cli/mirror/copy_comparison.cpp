@@ -52,12 +52,13 @@ class KeyTable {
       offsets_[*record.key].target = record.has_value ? record.get_offset() : kNoValue;
   }
 
-  // Returns the difference with the lowest offset.
-  std::optional<CopyDifference> find_difference() const {
+  // Returns the difference with the lowest offset from start_offset on.
+  std::optional<CopyDifference> find_difference(std::int64_t start_offset) const {
     std::optional<CopyDifference> first;
     for (const auto& [key, offsets] : offsets_) {
       const std::int64_t offset = std::max(offsets.source, offsets.target);
-      if (offsets.source != offsets.target && (!first || offset < first->offset))
+      if (offsets.source != offsets.target && offset >= start_offset &&
+          (!first || offset < first->offset))
         first = {offset == offsets.source ? Kind::kMissingRecord : Kind::kExtraRecord, offset};
     }
     return first;
@@ -77,12 +78,14 @@ class KeyTable {
 // One reading of both sides, in the order of the source's offsets.
 class ComparisonPass {
  public:
-  ComparisonPass(MirrorContext& context, const PartitionId& id, const CopyProgress& progress)
-      : context_(context), id_(id), progress_(progress) {}
+  ComparisonPass(MirrorContext& context, const PartitionId& id, const CopyProgress& progress,
+                 ComparisonScope scope)
+      : context_(context), id_(id), progress_(progress), scope_(scope) {}
 
   // With table, it also reads the source beyond the copy, and fills the table.
   MirrorResult<CopyComparison> compare_records(KeyTable* table) {
     TRY(start_reading());
+    if (table != nullptr) TRY(read_early_records(*table));
     CopyComparison result;
     while (true) {
       TRY(fill_target_queue());
@@ -103,11 +106,15 @@ class ComparisonPass {
     }
     if (table == nullptr) return result;
     TRY(read_successors(*table));
-    result.difference = table->find_difference();
+    result.difference = table->find_difference(start_offset_);
+    if (!result.difference && table->find_difference(0))
+      result.difference = {Kind::kUnverifiableKey, early_range_.end};
     return result;
   }
 
-  bool has_unmatched_record() const { return has_unmatched_record_; }
+  bool needs_key_table() const {
+    return has_unmatched_record_ || early_range_.start < early_range_.end;
+  }
 
  private:
   using RecordQueue = std::deque<RecordSummary>;
@@ -130,6 +137,7 @@ class ComparisonPass {
         std::max(TRY(context_.source->list_offsets({id_}, RD_KAFKA_OFFSET_BEGINNING)).at(id_),
                  progress_.first_source_offset);
     copy_end_ = progress_.source_offset;
+    const PartitionRange whole_range = target_range_;
     if (!progress_.is_renumbered(target_range_.end - 1)) {
       target_range_.start = source_position_ = std::max(source_position_, target_range_.start);
       copy_end_ = target_range_.end;
@@ -139,9 +147,27 @@ class ComparisonPass {
           std::max(source_position_, std::min(get_next_offset(target_queue_), copy_end_));
     }
     start_offset_ = source_position_;
+    if (scope_ == ComparisonScope::kWholeCopy && start_offset_ > progress_.first_source_offset)
+      early_range_ = {whole_range.start, std::min(whole_range.end, start_offset_)};
     reader_ = TRY(
         SourceReader::create_reader(context_.options.source_properties, context_.options.timeout));
     TRY(reader_->start_partition(id_, source_position_, copy_end_));
+    return {};
+  }
+
+  // Adds the copy's records below start_offset_ to table, and narrows early_range_ to them.
+  Result<> read_early_records(KeyTable& table) {
+    const std::int64_t max_end = std::exchange(early_range_.end, early_range_.start);
+    const auto add_record = [&](const partition::Record& record) {
+      const RecordSummary summary =
+          summarize_record(record, progress_.is_renumbered(record.offset.value));
+      if (summary.get_offset() >= start_offset_) return;
+      early_range_.end = record.offset.value + 1;
+      // --renumber has accepted the loss of what followed the earlier ones.
+      if (summary.get_offset() >= progress_.first_source_offset) table.add_target_record(summary);
+    };
+    for (std::int64_t offset = early_range_.start; offset < max_end;)
+      offset = TRY(context_.target.visit_records(id_, {offset, max_end}, add_record));
     return {};
   }
 
@@ -205,11 +231,14 @@ class ComparisonPass {
   MirrorContext& context_;
   const PartitionId& id_;
   const CopyProgress& progress_;
+  const ComparisonScope scope_;
   std::unique_ptr<SourceReader> reader_;
   RecordQueue source_queue_;
   RecordQueue target_queue_;
   // The target's offsets that are still to be read.
   PartitionRange target_range_;
+  // Covers the target's records below start_offset_, if scope_ includes them.
+  PartitionRange early_range_;
   // The remaining offsets are the source's.
   std::int64_t start_offset_ = 0;
   std::int64_t copy_end_ = 0;
@@ -228,6 +257,16 @@ tl::unexpected<MirrorError> report_difference(const PartitionId& id, CopyDiffere
     return report_divergence(
         id, fmt::format("the source has a record at offset={}, where the target has none", offset));
   }
+  if (kind == Kind::kUnverifiableKey) {
+    return attach_topic(
+        id.topic, make_error(ErrorCode::kFailedPrecondition,
+                             "{} may have missed a tombstone: the source has compacted records "
+                             "that no mirror read within delete.retention.ms, "
+                             "and the copy has keys whose records precede the source's start. "
+                             "Run `vrlog partition delete-records {} {} --before {}` on the target "
+                             "to remove those records, and repeat",
+                             id.describe_partition(), id.topic, id.index, offset));
+  }
   if (!can_miss_tombstone) {
     return report_divergence(
         id, fmt::format("the source has no record at offset={}, where it had one", offset));
@@ -244,17 +283,20 @@ tl::unexpected<MirrorError> report_difference(const PartitionId& id, CopyDiffere
 }
 
 MirrorResult<CopyComparison> compare_copy(MirrorContext& context, const PartitionId& id,
-                                          const CopyProgress& progress) {
+                                          const CopyProgress& progress, ComparisonScope scope) {
   constexpr int kMaxTablePassCount = 4;
-  ComparisonPass first_pass(context, id, progress);
+  ComparisonPass first_pass(context, id, progress, scope);
   CopyComparison result = TRY(first_pass.compare_records(/*table=*/nullptr));
-  if (result.difference || !first_pass.has_unmatched_record()) return result;
+  if (result.difference || !first_pass.needs_key_table()) return result;
   // A tombstone that expires during a pass causes a difference, which the next pass lacks.
   for (int pass_count = 0; pass_count < kMaxTablePassCount; ++pass_count) {
     KeyTable table;
-    const CopyComparison previous =
-        std::exchange(result, TRY(ComparisonPass(context, id, progress).compare_records(&table)));
-    if (!result.difference || result.difference == previous.difference) return result;
+    const CopyComparison previous = std::exchange(
+        result, TRY(ComparisonPass(context, id, progress, scope).compare_records(&table)));
+    // The source's start, and so the offset of a kUnverifiableKey, can move with every pass.
+    if (!result.difference || result.difference == previous.difference ||
+        result.difference->kind == Kind::kUnverifiableKey)
+      return result;
   }
   return attach_topic(
       id.topic, make_error(ErrorCode::kUnavailable, "{}: tombstones expired during each comparison",

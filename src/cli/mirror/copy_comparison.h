@@ -14,6 +14,9 @@ struct CopyDifference {
     kMissingRecord,
     // The source lacks a record that compaction cannot have replaced there.
     kExtraRecord,
+    // The copy has a key whose records all precede the source's start, so the source has lost it to
+    // either retention or a tombstone. offset is the target's offset that follows those records.
+    kUnverifiableKey,
   };
 
   Kind kind = Kind::kRecord;
@@ -28,6 +31,12 @@ struct CopyComparison {
   std::optional<RecordIdentity> last_common_record;
 };
 
+enum class ComparisonScope : std::uint8_t {
+  kCommonRange,
+  // Also the keys of the copy's records below the source's start.
+  kWholeCopy,
+};
+
 // With can_miss_tombstone, a record that only the copy has is taken for a missed deletion.
 tl::unexpected<MirrorError> report_difference(const PartitionId& id, CopyDifference difference,
                                               bool can_miss_tombstone);
@@ -36,6 +45,6 @@ tl::unexpected<MirrorError> report_difference(const PartitionId& id, CopyDiffere
 // record that only one side has is no difference if a later one has replaced it. Finding that out
 // takes a second pass over all records, and memory for each key. Copiers may be running.
 MirrorResult<CopyComparison> compare_copy(MirrorContext& context, const PartitionId& id,
-                                          const CopyProgress& progress);
+                                          const CopyProgress& progress, ComparisonScope scope);
 
 }  // namespace vrlog::cli

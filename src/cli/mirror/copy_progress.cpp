@@ -40,6 +40,7 @@ CopyProgress parse_progress(const Commit& commit) {
   if (json.contains("tombstone_check")) {
     const Json& check = json.at("tombstone_check");
     progress.tombstone_check = {check.at(0), check.at(1), check.at(2)};
+    if (check.size() > 3) check.at(3).get_to(progress.tombstone_check.inherited_end.emplace());
   }
   return progress;
 }
@@ -76,6 +77,7 @@ GroupCommits encode_progress(const ProgressMap& progress) {
     json["was_compacted"] = entry.was_compacted;
     const TombstoneCheck& check = entry.tombstone_check;
     json["tombstone_check"] = {check.time_ms, check.source_offset, check.retention_ms};
+    if (check.inherited_end) json["tombstone_check"].push_back(*check.inherited_end);
     node::store_mirror_lag(entry.lag, json);
     commits[id] = make_mirror_commit(json);
   }

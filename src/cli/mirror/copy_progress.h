@@ -30,6 +30,9 @@ struct TombstoneCheck {
   std::int64_t source_offset = 0;
   // The lowest delete.retention.ms that was seen since then in a source that compacts.
   std::int64_t retention_ms = INT64_MAX;
+  // Before the first check, the source's offsets below this one were not read by such a mirror: the
+  // target has appended them itself, or release 1.6.0 or earlier has copied them.
+  std::optional<std::int64_t> inherited_end;
 };
 
 // How far a partition was a verified copy of its source.

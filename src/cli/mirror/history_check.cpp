@@ -5,14 +5,24 @@
 namespace vrlog::cli {
 
 Result<SourceVerifier*> HistoryCheck::get_verifier() {
-  if (!verifier_) verifier_ = TRY(SourceVerifier::create_verifier(context_.options));
+  if (!verifier_) {
+    initial_connection_count_.reset();
+    verifier_ = TRY(SourceVerifier::create_verifier(context_.options));
+  }
   return &*verifier_;
 }
 
 MirrorResult<> HistoryCheck::fetch_current_epochs(const TopicSizes& topics) {
-  current_epochs_ =
-      TRY(TRY(get_verifier())->get_log().fetch_current_epochs(list_partitions(topics)));
+  SourceLog& log = TRY(get_verifier())->get_log();
+  current_epochs_ = TRY(log.fetch_current_epochs(list_partitions(topics)));
+  initial_connection_count_ = log.get_connection_count();
   return {};
+}
+
+Result<bool> HistoryCheck::has_initial_connections() {
+  SourceLog& log = TRY(get_verifier())->get_log();
+  TRY(log.fetch_epoch_ends(current_epochs_));
+  return log.get_connection_count() == initial_connection_count_;
 }
 
 MirrorResult<VerifiedAnchors> HistoryCheck::verify_records(Anchors records) {
@@ -143,7 +153,8 @@ MirrorResult<> HistoryCheck::resolve_doubt(const PartitionId& id, const CopyProg
                                         "an earlier mirror has found that, and the source lacks "
                                         "the copy's last record"));
   }
-  const CopyComparison comparison = TRY(compare_copy(context_, id, progress));
+  const CopyComparison comparison =
+      TRY(compare_copy(context_, id, progress, ComparisonScope::kCommonRange));
   if (comparison.difference) {
     return report_difference(id, *comparison.difference,
                              progress.was_compacted && !doubt.truncation_offset && !has_diverged);

@@ -18,6 +18,8 @@ class HistoryCheck {
 
   // Precedes prove_histories, so that a truncation after the proof ends these epochs.
   MirrorResult<> fetch_current_epochs(const TopicSizes& topics);
+  // Returns whether the source's leaders still answer on the connections of fetch_current_epochs.
+  Result<bool> has_initial_connections();
   MirrorResult<VerifiedAnchors> verify_records(Anchors records);
   MirrorResult<VerifiedAnchors> verify_anchors(const ProgressMap& progress);
   // For the start of the session. The progress of stored_ids is the target's own, so their stored
@@ -58,6 +60,8 @@ class HistoryCheck {
   MirrorContext& context_;
   std::optional<SourceVerifier> verifier_;
   EpochMap current_epochs_;
+  // That of verifier_ after fetch_current_epochs.
+  std::optional<std::uint64_t> initial_connection_count_;
   std::map<PartitionId, ComparedCopy> compared_copies_;
   // The last prove_histories has succeeded.
   bool is_proven_ = false;

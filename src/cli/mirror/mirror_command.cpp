@@ -155,7 +155,7 @@ class Mirror {
     if (TRY(sync_topics(tracker)) != topics) return {};
     TRY(choose_codecs(topics, positions));
     CopierPool copiers;
-    TRY(copiers.start_copiers(context_, unconnected_target_, positions));
+    TRY(copiers.start_copiers(context_, unconnected_target_, tracker, positions));
     if (context_.options.should_follow) return follow_source(copiers, tracker, topics);
     context_.status.set_problem("");
     for (bool is_complete = false; !is_complete;)

@@ -37,13 +37,23 @@ std::map<PartitionId, RecordIdentity> AnchorTable::select_anchors(
 Result<> RecordCopier::start_reading() {
   verifier_ = TRY(SourceVerifier::create_verifier(options_));
   reader_ = TRY(SourceReader::create_reader(options_.source_properties, options_.timeout));
+  EpochMap epochs;
   for (const auto& [id, position] : positions_) {
+    if (position.can_compact && position.history.leader_epoch)
+      epochs[id] = *position.history.leader_epoch;
     if (position.anchor) anchors_.set_anchor(id, *position.anchor);
     completion_.add_partition(id, position.initial_source_end, position.can_compact);
     TRY(reader_->start_partition(id, position.source_offset, position.initial_source_end));
     status_.record_source_end(id, position.initial_source_end);
   }
+  // This opens the connections for adopt_proof.
+  TRY(verifier_.get_log().fetch_epoch_ends(epochs));
   return {};
+}
+
+void RecordCopier::adopt_proof() {
+  for (const auto& [id, position] : positions_)
+    proof_connection_counts_[id] = verifier_.get_log().get_connection_count();
 }
 
 MirrorResult<> RecordCopier::copy_records(const std::stop_token& stop) {
@@ -113,6 +123,7 @@ MirrorResult<> RecordCopier::verify_chunks(SourceChunks& chunks) {
   const std::vector<PartitionId> outdated_ids = TRY(find_outdated_epochs(chunks));
   // A truncation after the following checks then ends the new epoch too.
   const EpochMap epochs = TRY(verifier_.get_log().fetch_current_epochs(outdated_ids));
+  const std::uint64_t connection_count = verifier_.get_log().get_connection_count();
   const std::set<PartitionId> absent_ids = TRY(verify_anchors(chunks));
   std::map<PartitionId, CopyTail> tails;
   for (const auto& [id, chunk] : chunks) {
@@ -125,9 +136,13 @@ MirrorResult<> RecordCopier::verify_chunks(SourceChunks& chunks) {
                    .allows_absent_anchor = position.can_compact};
     }
   }
-  if (const auto doubts = TRY(verifier_.find_doubts(tails, absent_ids)); !doubts.empty()) {
+  if (const auto doubts = TRY(find_doubts(tails, absent_ids)); !doubts.empty()) {
     const std::string& topic = doubts.begin()->first.topic;
     return attach_topic(topic, make_identification_error(topic));
+  }
+  for (const auto& [id, chunk] : chunks) {
+    if (!chunk.records.empty() && !absent_ids.contains(id))
+      proof_connection_counts_[id] = connection_count;
   }
   TRY(adopt_epochs(outdated_ids, epochs));
   for (const PartitionId& id : outdated_ids) chunks.erase(id);
@@ -136,6 +151,18 @@ MirrorResult<> RecordCopier::verify_chunks(SourceChunks& chunks) {
     if (!chunk.records.empty()) anchors_.set_anchor(id, identify_record(chunk.records.back()));
   }
   return {};
+}
+
+MirrorResult<std::map<PartitionId, HistoryDoubt>> RecordCopier::find_doubts(
+    const std::map<PartitionId, CopyTail>& tails, const std::set<PartitionId>& absent_ids) {
+  std::map<PartitionId, HistoryDoubt> doubts = TRY(verifier_.find_doubts(tails, absent_ids));
+  for (const PartitionId& id : absent_ids) {
+    const auto proof = proof_connection_counts_.find(id);
+    const bool is_proof_current = proof != proof_connection_counts_.end() &&
+                                  proof->second == verifier_.get_log().get_connection_count();
+    if (tails.contains(id) && !is_proof_current) doubts.try_emplace(id);
+  }
+  return doubts;
 }
 
 Result<std::vector<PartitionId>> RecordCopier::find_outdated_epochs(const SourceChunks& chunks) {

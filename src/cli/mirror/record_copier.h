@@ -36,6 +36,8 @@ class RecordCopier {
         max_request_size_(max_request_size) {}
 
   Result<> start_reading();
+  // Follows start_reading, if the proof of the positions has held until then.
+  void adopt_proof();
   // Returns when stop is requested or, unless the mirror follows, once each partition is finished.
   MirrorResult<> copy_records(const std::stop_token& stop);
 
@@ -45,6 +47,10 @@ class RecordCopier {
   // Verifies that chunks were read from the log that was copied so far. It removes those beyond the
   // stored leader epoch, stores the current one, and has them read again.
   MirrorResult<> verify_chunks(SourceChunks& chunks);
+  // Returns the doubts about tails. An absent anchor is one if the source has reconnected since it
+  // last had that partition's anchor, because a restored leader can reuse its epoch.
+  MirrorResult<std::map<PartitionId, HistoryDoubt>> find_doubts(
+      const std::map<PartitionId, CopyTail>& tails, const std::set<PartitionId>& absent_ids);
   // Returns the partitions whose chunk the log of their stored leader epoch may lack.
   Result<std::vector<PartitionId>> find_outdated_epochs(const SourceChunks& chunks);
   // Returns the partitions whose own anchor is absent.
@@ -76,6 +82,8 @@ class RecordCopier {
   // The result of the read that overlaps an append, if there is one.
   std::future<MirrorResult<SourceChunks>> next_chunks_;
   SourceVerifier verifier_;
+  // The connection count of verifier_'s SourceLog before the last proof of each partition.
+  std::map<PartitionId, std::uint64_t> proof_connection_counts_;
   CompletionCheck completion_{options_};
   MonotonicTime settings_time_;
   MonotonicTime history_time_ = std::chrono::steady_clock::now();

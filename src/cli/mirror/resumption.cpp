@@ -86,6 +86,9 @@ MirrorResult<CopyPositions> ProgressTracker::find_copy_positions(const TopicSize
     progress.has_history = true;
     if (progress.source_offset == progress.first_source_offset && !progress.anchor)
       progress.tombstone_check = {start_time / 1ms, progress.source_offset};
+    if (TombstoneCheck& check = progress.tombstone_check;
+        check.time_ms == 0 && !check.inherited_end)
+      check.inherited_end = progress.source_offset;
     if (const auto retention = context_.tombstone_retentions_ms.find(id.topic);
         retention != context_.tombstone_retentions_ms.end()) {
       progress.tombstone_check.retention_ms =

@@ -41,6 +41,8 @@ class ProgressTracker {
 
   // For the start of a session. Also moves each new partition of the target to the source's start.
   MirrorResult<CopyPositions> find_copy_positions(const TopicSizes& topics);
+  // Returns false if a leader of the source may have been restored since find_copy_positions.
+  Result<bool> is_proof_current() { return history_.has_initial_connections(); }
   // Repeats the proof, for all or some topics of the last call. Copiers may be running.
   MirrorResult<> update_progress(const TopicSizes& topics);
   // Follows update_progress. delayed_topics lack commits, so their lag permits no promotion.

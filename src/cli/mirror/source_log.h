@@ -26,6 +26,11 @@ class SourceLog {
   // Returns whether each offset of range is known to hold a record, an aborted record or a marker,
   // so that compaction has removed nothing.
   bool is_dense(const PartitionId& id, PartitionRange range);
+  // If it is the same after two queries, the leaders that answered the second have not restarted
+  // since the first, so their logs were not restored.
+  std::uint64_t get_connection_count() const {
+    return client_ ? client_->get_connection_count() : 0;
+  }
 
  private:
   // Sends each of queries to its leader.

@@ -1,6 +1,7 @@
 #include "cli/mirror/tombstone_guard.h"
 
 #include "cli/mirror/copy_comparison.h"
+#include "cli/mirror/source_log.h"
 
 namespace vrlog::cli {
 
@@ -28,7 +29,7 @@ MirrorResult<bool> TombstoneGuard::check_partition(const PartitionId& id, CopyPr
   if (needs_comparison) {
     const MonotonicTime start_time = std::chrono::steady_clock::now();
     if (context_.options.should_follow && start_time < next_comparison_times_[id]) return false;
-    TRY(compare_keys(id, progress));
+    TRY(compare_keys(id, progress, position));
     constexpr int kComparisonIntervalFactor = 10;
     next_comparison_times_[id] =
         start_time + (kComparisonIntervalFactor * (std::chrono::steady_clock::now() - start_time));
@@ -38,10 +39,18 @@ MirrorResult<bool> TombstoneGuard::check_partition(const PartitionId& id, CopyPr
   return true;
 }
 
-MirrorResult<> TombstoneGuard::compare_keys(const PartitionId& id, const CopyProgress& progress) {
+MirrorResult<> TombstoneGuard::compare_keys(const PartitionId& id, const CopyProgress& progress,
+                                            std::int64_t position) {
   const std::optional<CopyDifference> difference =
-      TRY(compare_copy(context_, id, progress)).difference;
+      TRY(compare_copy(context_, id, progress, ComparisonScope::kWholeCopy)).difference;
   if (!difference) return {};
+  if (difference->kind == CopyDifference::Kind::kUnverifiableKey) {
+    const TombstoneCheck& check = progress.tombstone_check;
+    // Markers and aborted records are gaps too, but none of them was a tombstone.
+    if (SourceLog(context_.options.source_properties, *context_.source)
+            .is_dense(id, {check.inherited_end.value_or(check.source_offset), position}))
+      return {};
+  }
   return report_difference(id, *difference, progress.was_compacted);
 }
 

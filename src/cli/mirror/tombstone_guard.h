@@ -15,7 +15,7 @@ class TombstoneGuard {
   // The source's ends were read after time.
   void record_source_ends(const OffsetMap& ends, WallTime time);
   // Advances progress.tombstone_check. Returns false if the copy may have missed a tombstone and
-  // the comparison is postponed, and fails if it has missed one.
+  // the comparison is postponed, and fails if it has missed one or no comparison can tell.
   MirrorResult<bool> check_partition(const PartitionId& id, CopyProgress& progress);
 
  private:
@@ -24,7 +24,9 @@ class TombstoneGuard {
     WallTime time;
   };
 
-  MirrorResult<> compare_keys(const PartitionId& id, const CopyProgress& progress);
+  // The copy has the source's offsets below position.
+  MirrorResult<> compare_keys(const PartitionId& id, const CopyProgress& progress,
+                              std::int64_t position);
 
   MirrorContext& context_;
   std::map<PartitionId, SourceEnd> latest_ends_;

@@ -2,11 +2,11 @@
 
 import pytest
 
+from harness.clients.transactions import create_transactional_producer
 from harness.commands import wait_until
 from harness.mirroring import (TOPIC, Follower, append_keys, get_refusal, read_records, read_table,
                                replace_handler, run_interrupted_mirror, run_mirror, write_keys)
 from harness.mock_kafka import MockLog
-from harness.symptoms import check_symptom
 
 COMPACTED = {"cleanup.policy": "compact", "max.compaction.lag.ms": 1}
 
@@ -133,15 +133,45 @@ def test_following_mirror_fails_only_for_a_tombstone_that_it_has_missed(kafka, l
         assert "has missed a tombstone" in follower.wait_for_exit(1)
 
 
-@pytest.mark.known_bug(2233)
-def test_missed_tombstone_of_a_record_below_the_start_of_the_source(kafka, log, target):
+@pytest.mark.bug(2233)
+@pytest.mark.parametrize("options", [[], ["--renumber"]])
+def test_missed_tombstone_of_a_record_below_the_start_of_the_source(kafka, log, target, options):
     kafka.settings = {"cleanup.policy": "compact,delete", "delete.retention.ms": "1"}
     append_keys(log, "deleted:1", "kept:1")
-    run_mirror(kafka, target)
+    run_mirror(kafka, target, *options)
     append_keys(log, "deleted:", "added:1")
     log.remove_batch(2)
     log.start_offset = 1
-    status = run_mirror(kafka, target, expected_status=None).returncode
-    table = read_table(target)
-    with check_symptom():
-        assert status == 1 or "deleted" not in table
+    for _ in range(2):
+        assert f"delete-records {TOPIC} 0 --before 1`" in get_refusal(kafka, target, *options)
+    target.run_admin("topic", "promote", TOPIC, expected_status=1)
+    target.run_client("partition", "delete-records", TOPIC, 0, "--before", 1)
+    run_mirror(kafka, target, *options)
+    assert read_table(target) == {"kept": "1", "added": "1"}
+
+
+@pytest.mark.bug(2233)
+def test_updated_key_below_the_start_of_the_source_is_no_missed_tombstone(kafka, log, target):
+    kafka.settings = {"cleanup.policy": "compact,delete", "delete.retention.ms": "1"}
+    append_keys(log, "updated:1", "kept:1")
+    run_mirror(kafka, target)
+    append_keys(log, "updated:2", "updated:3")
+    log.remove_batch(2)
+    log.start_offset = 1
+    run_mirror(kafka, target)
+    assert read_table(target) == {"updated": "3", "kept": "1"}
+
+
+@pytest.mark.bug(2233)
+def test_marker_is_no_missed_tombstone_of_a_record_below_the_start_of_the_source(source, target):
+    source.create_topic(TOPIC, 1, 1, {"cleanup.policy": "compact,delete", "delete.retention.ms": 1})
+    write_keys(source, "expired:1", "kept:1")
+    run_mirror(source, target)
+    producer = create_transactional_producer(source.bootstrap, "writer")
+    producer.begin_transaction()
+    producer.produce(TOPIC, "1", key="added")
+    producer.commit_transaction(60)
+    write_keys(source, "last:1")
+    source.run_client("partition", "delete-records", TOPIC, 0, "--before", 1)
+    run_mirror(source, target)
+    assert read_table(target).keys() == {"expired", "kept", "added", "last"}

@@ -2,16 +2,19 @@
 
 import json
 import shutil
+import signal
 
 import pytest
 from kafka import TopicPartition
 
 from harness.clients.transactions import create_transactional_producer, write_transaction
 from harness.commands import wait_until
+from harness.faults.backups import Backup
 from harness.mirroring import (TOPIC, Follower, append_keys, get_refusal, open_consumer,
                                read_records, read_table, read_values, run_interrupted_mirror,
                                run_mirror, write_keys)
 from harness.mock_kafka import MockLog
+from harness.reboot import clear_machine_memory
 
 COMPACTED = {"cleanup.policy": "compact", "max.compaction.lag.ms": 1}
 
@@ -211,6 +214,39 @@ def test_reused_epoch_hides_no_restore(source, target, tmp_path, policy, is_comm
     is_key_lost = is_committed and policy == "compact"
     assert ("or has lost it" if is_key_lost else "has diverged") in get_refusal(source, target)
     assert read_records(target) == expected
+
+
+@pytest.mark.bug(1231)
+@pytest.mark.parametrize("is_restored", [True, False])
+def test_reused_epoch_hides_no_restore_from_a_following_mirror(source, target, is_restored):
+    source.create_topic(TOPIC, 1, 1, COMPACTED)
+    write_keys(source, "static:1")
+    source.run_dev("stop", 1)
+    backup = Backup(source.get_data_directory(1), "rsync_inplace")
+    source.run_dev("up")
+    write_keys(source, "lost:1", "position:1")
+    epoch = source.list_partitions(TOPIC)[0]["leader_epoch"]
+    with Follower(source, target, sync_interval="1h") as follower:
+        follower.wait_for_report(lambda report: report["copied_record_count"] == 3)
+        follower.send_signal(signal.SIGSTOP)
+        source.run_dev("stop", 1)
+        if is_restored:
+            clear_machine_memory(source, [1])
+            backup.restore_data()
+        source.run_dev("up")
+        assert (source.list_partitions(TOPIC)[0]["leader_epoch"] == epoch) == is_restored
+        for line in ("new:1", "position:2", "position:3"):
+            write_keys(source, line)
+        wait_until(lambda: [record[4] for record in read_records(source)].count(b"position") == 1,
+                   "compaction")
+        follower.send_signal(signal.SIGCONT)
+        wait_until(lambda: follower.poll() is not None or read_table(target)["position"] == "3",
+                   "the mirror's next append or its exit")
+        if is_restored:
+            assert read_table(target) == {"static": "1", "lost": "1", "position": "1"}
+            assert "has diverged" in follower.wait_for_exit(1)
+        else:
+            assert read_table(target) == read_table(source)
 
 
 @pytest.mark.bug(2232)
