@@ -10,6 +10,7 @@
 #include "io/linux/linux_event_loop.h"
 #include "kafka/protocol/configs.h"
 #include "kafka/protocol/offsets.h"
+#include "kafka/protocol/sasl.h"
 #include "node/config/values.h"
 
 namespace vrlog::cli {
@@ -56,8 +57,24 @@ Result<KafkaClient> KafkaClient::create_client(const Arguments& arguments) {
   if (const std::string ca_file = arguments.get_text("--tls-ca-file"); !ca_file.empty())
     credentials.tls = TlsSettings{.ca_location = ca_file};
   if (!credentials.user.empty()) credentials.password = TRY(read_password(arguments));
-  return KafkaClient(arguments.get_addresses("--bootstrap"), std::move(credentials),
+  KafkaClient client(arguments.get_addresses("--bootstrap"), std::move(credentials),
                      arguments.get_duration("--timeout"));
+  client.should_probe_login_ = client.credentials_.user.empty();
+  return client;
+}
+
+// A broker that requires SASL closes the connection of any other request without an error code.
+Result<> KafkaClient::check_anonymous_access() {
+  // Only a broker that has accepted a connection and then lost it is probed.
+  if (!brokers_.empty() || !connections_.empty() || connection_count_ == 0) return {};
+  should_probe_login_ = false;
+  const io::Address address = get_any_address();
+  const auto handshake =
+      call_broker(address, protocol::SaslHandshakeRequest{credentials_.mechanism});
+  connections_.erase(address);
+  if (!handshake || handshake->mechanisms.empty()) return {};
+  return make_error(ErrorCode::kPermissionDenied,
+                    "{} requires a login; pass --user and --password-file", address);
 }
 
 Result<> KafkaClient::run_with_retries(absl::FunctionRef<Result<>()> attempt) {
@@ -65,6 +82,7 @@ Result<> KafkaClient::run_with_retries(absl::FunctionRef<Result<>()> attempt) {
     const Result<> result = attempt();
     if (result) return "";
     if (result.error().code != ErrorCode::kUnavailable) return tl::unexpected(result.error());
+    if (should_probe_login_) TRY(check_anonymous_access());
     ++failure_count_;
     leaders_.clear();
     return result.error().message;

@@ -155,6 +155,8 @@ class KafkaClient {
   // Retries. Sets each negative value in offsets to the first offset at or after timestamp, if any.
   Result<> find_offsets(const std::string& topic, std::int64_t timestamp,
                         PartitionOffsets& offsets);
+  // Follows a failed attempt. Fails if the broker requires SASL.
+  Result<> check_anonymous_access();
   Result<KafkaConnection*> get_connection(const io::Address& address);
   Result<const std::map<std::int32_t, std::int32_t>*> get_leaders(const std::string& topic);
 
@@ -165,6 +167,8 @@ class KafkaClient {
   std::vector<io::Address> addresses_;
   std::size_t failure_count_ = 0;
   std::uint64_t connection_count_ = 0;
+  // The command has no --user, and check_anonymous_access has not asked a broker yet.
+  bool should_probe_login_ = false;
   std::int8_t isolation_level_ = 0;
   std::map<io::Address, KafkaConnection> connections_;
   std::map<std::int32_t, io::Address> brokers_;

@@ -14,7 +14,6 @@ from kafka.protocol.admin import (DeleteGroupsRequest, DeleteTopicsRequest, Sasl
 
 from harness.commands import wait_until
 from harness.kafka_requests import read_response, write_request
-from harness.symptoms import check_symptom
 
 
 @pytest.fixture
@@ -66,12 +65,10 @@ def test_describe_on_the_cluster_lists_each_group_that_is_not_denied(cluster, tm
     assert list_groups() == ["billing"]
 
 
-@pytest.mark.known_bug(5213)
 @pytest.mark.bug(5213)
 def test_command_without_a_user_names_the_option(cluster):
     result = cluster.run_client("group", "list", "--timeout=2s", expected_status=1)
-    with check_symptom():
-        assert "--user" in result.stderr
+    assert "requires a login; pass --user" in result.stderr
 
 
 def test_revoking_nothing_fails_and_names_the_grants(cluster):
