@@ -22,11 +22,14 @@ ListOffsetReply find_record_by_time(const Result<Buffer>& batch, Offset start,
 // Returns whether epoch was used by another topic of this name. previous_epoch is the log's highest
 // visible epoch at or below it.
 bool is_foreign_epoch(const Context& context, LeaderEpoch epoch, LeaderEpoch previous_epoch) {
-  if (epoch < context.config.min_record_epoch) return true;
+  const TopicConfig& config = context.config;
+  // Each undelete that follows another topic of this name raises it, and a revert clears it.
+  if (config.min_record_epoch > LeaderEpoch{}) return epoch < config.min_record_epoch;
+  if (!config.has_shared_name && !config.is_renamed) return false;
   // The log omits its own epochs that have no records. Those of the next topic start 100 higher.
   constexpr std::int32_t kMaxEmptyEpochCount = 50;
   // An epoch below the host's minimum continued this log before a restore.
-  return epoch > previous_epoch + kMaxEmptyEpochCount && epoch < context.config.min_leader_epoch &&
+  return epoch > previous_epoch + kMaxEmptyEpochCount && epoch < config.min_leader_epoch &&
          epoch >= context.host.get_min_leader_epoch();
 }
 

@@ -1,4 +1,3 @@
-#include "../../scenarios/known_bug.h"
 #include "test_replica.h"
 
 namespace vrlog::partition {
@@ -38,17 +37,38 @@ TEST_F(MinLeaderEpoch, WaitsForFormat4AndSurvivesRevert) {
   EXPECT_EQ(primary.partition->find_client_epoch(), LeaderEpoch{40});
 }
 
-TEST_F(MinLeaderEpoch, SecondUndeleteOfAnIdlePartitionTruncatesNothing) {
-  primary.set_format(format::kSupportedVersions.max.value);
-  primary.run_tick(100ms);
-  primary.append_batch(make_batch(3));
-  for (const std::int32_t epoch : {140, 240}) {
-    primary.set_config({.min_leader_epoch = LeaderEpoch{epoch}});
+// The log has three records, and has dropped the empty epoch 140.
+class SecondUndelete : public MinLeaderEpoch {
+ protected:
+  void undelete_twice(TopicConfig config) {
+    primary.set_format(format::kSupportedVersions.max.value);
     primary.run_tick(100ms);
-    ASSERT_EQ(primary.partition->find_client_epoch(), LeaderEpoch{epoch});
+    primary.append_batch(make_batch(3));
+    for (const std::int32_t epoch : {140, 240}) {
+      config.min_leader_epoch = LeaderEpoch{epoch};
+      primary.set_config(config);
+      primary.run_tick(100ms);
+      ASSERT_EQ(primary.partition->find_client_epoch(), LeaderEpoch{epoch});
+    }
   }
-  const Offset end = get_epoch_end(140);
-  expect_known_bug(2231, [&] { EXPECT_EQ(end, Offset{3}); });
+};
+
+TEST_F(SecondUndelete, TruncatesNothingOfAnIdlePartition) {
+  undelete_twice({});
+  EXPECT_EQ(get_epoch_end(140), Offset{3});
+}
+
+TEST_F(SecondUndelete, TruncatesOnlyBelowTheUndeleteThatReplacedAnotherTopic) {
+  undelete_twice({.has_shared_name = true, .min_record_epoch = LeaderEpoch{40}});
+  EXPECT_EQ(get_epoch_end(140), Offset{3});
+  EXPECT_EQ(get_epoch_end(39), Offset{0});
+}
+
+TEST_F(SecondUndelete, TruncatesForAnEpochOfAnotherTopicWithoutMinRecordEpoch) {
+  undelete_twice({.has_shared_name = true});
+  EXPECT_EQ(get_epoch_end(140), Offset{0});
+  primary.set_config({.is_renamed = true, .min_leader_epoch = LeaderEpoch{240}});
+  EXPECT_EQ(get_epoch_end(140), Offset{0});
 }
 
 }  // namespace
