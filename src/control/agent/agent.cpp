@@ -314,9 +314,7 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
           transport_.send_reply(sender, CallReply{call_id, std::move(body)});
         });
     if (transport_.is_incompatible(sender) && !std::holds_alternative<DiscoverRequest>(call.body)) {
-      on_reply(Failure{FailureCode::kUnavailable,
-                       "the caller cannot read the cluster's format version"});
-      return;
+      return on_reply(make_incompatibility_failure(sender.node, call.body));
     }
     std::visit(
         [&](const auto& request) { this->handle_call(sender, request, std::move(on_reply)); },
@@ -336,6 +334,9 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
     if (request.snapshot.version <= MetadataVersion{1}) {
       founding_.handle_found(request, std::move(on_reply));
     } else if (is_primary()) {
+      const ClusterMetadata& committed = dependencies_->state.get_metadata();
+      if (dependencies_->host.get_format_version() < committed.get_format_version())
+        publish_to_control_nodes(context_, cache_, committed);
       primary_->recover_metadata(request.snapshot, std::move(on_reply));
     } else {
       on_reply(Failure{FailureCode::kUnavailable, "the node is not the control primary"});
@@ -372,6 +373,9 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
       });
     } else if (request.operation == kSnapshotOperation) {
       on_reply(make_snapshot_reply(*cache_.get_published(), request));
+    } else if (request.operation == kAdoptOperation) {
+      adopt_metadata(context_, cache_, caller.node, request.base_version);
+      on_reply(Acknowledgement{});
     } else if (request.operation == PartitionSurvey::kOperation) {
       on_reply(partition_survey_.make_reply(request));
     } else if (request.operation == SettingsConfirmer::kOperation) {

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "control/admin/arguments.h"
+#include "control/policy/history.h"
 #include "control/text.h"
 
 namespace vrlog::control {
@@ -58,6 +59,38 @@ void fetch_metadata(AgentContext& context, MetadataCache& cache, std::deque<Meta
 DiscoverReply make_snapshot_reply(const ClusterMetadata& metadata, const AdminRequest& request) {
   if (metadata.version < request.base_version) return {};
   return {.founding_snapshot = metadata.make_snapshot()};
+}
+
+void publish_to_control_nodes(AgentContext& context, MetadataCache& cache,
+                              const ClusterMetadata& committed) {
+  if (cache.get_latest().version < committed.version &&
+      !adopt_snapshot(cache, committed.make_snapshot()))
+    return;
+  cache.expedite_version(committed.version);
+  for (const NodeId node : committed.find_assignment(kControlGroup)->list_member_nodes()) {
+    if (node == context.get_node_id()) continue;
+    context.transport.call_node<Acknowledgement>(
+        node, AdminRequest{std::string(kAdoptOperation), "{}", committed.version},
+        context.options.control.session_timeout, [](const Result<Acknowledgement>&) {});
+  }
+}
+
+void adopt_metadata(AgentContext& context, MetadataCache& cache, NodeId source,
+                    MetadataVersion version) {
+  if (cache.get_latest().version < version)
+    fetch_metadata(context, cache, {{source, version}}, [](bool) {});
+}
+
+Failure make_incompatibility_failure(NodeId caller, const RequestBody& request) {
+  const auto* found = std::get_if<FoundRequest>(&request);
+  if (found == nullptr || found->snapshot.version <= MetadataVersion{1})
+    return {FailureCode::kUnavailable, "the caller cannot read the cluster's format version"};
+  return {
+      FailureCode::kFailedPrecondition,
+      fmt::format(
+          "the release of node {} cannot read the format version of the restored control group; "
+          "start that node with the release of the control nodes, and repeat this command",
+          caller)};
 }
 
 void check_control_nodes(AgentContext& context, MetadataCache& cache, const Contacts& contacts,
@@ -133,7 +166,8 @@ void offer_metadata(AgentContext& context, const ClusterMetadata& metadata,
       if (const Json report = Json::parse(reply->result_json, nullptr, false); report.is_object())
         offer->result->update(report);
     } else if (!offer->result && offer->result.error().code == ErrorCode::kUnavailable &&
-               reply.error().code != ErrorCode::kUnavailable) {
+               (reply.error().code != ErrorCode::kUnavailable ||
+                reply.error().message.starts_with(kConversionMessagePrefix))) {
       offer->result = tl::make_unexpected(reply.error());
     }
     if (--offer->pending_count == 0) offer->on_done(std::move(offer->result));

@@ -52,6 +52,21 @@ void merge_formats(const ClusterMetadata& metadata, MetadataVersion merge_versio
     topic.format_version = std::min(topic.format_version, formats.floor);
 }
 
+// Lets the control group convert to the format version of copy, which its entries need for all of
+// copy's fields. The merge would raise it anyway.
+void raise_control_format(ClusterView& view, const ClusterMetadata& copy) {
+  const ClusterMetadata& metadata = view.get_metadata();
+  MetadataDelta delta{.formats = metadata.formats};
+  delta.formats->level = std::max(metadata.formats.level, copy.formats.level);
+  delta.formats->floor = std::max(metadata.formats.floor, copy.formats.floor);
+  delta.formats->pending_finalize.reset();
+  delta.formats->pending_revert.reset();
+  delta.formats->change_version = metadata.version + 1;
+  delta.topics.emplace_back(*metadata.find_topic(kControlTopic)).format_version =
+      copy.get_format_version();
+  view.change_metadata(std::move(delta));
+}
+
 // Returns the records that replace those of view's metadata.
 MetadataDelta select_records(const ClusterView& view, const ClusterMetadata& copy) {
   const ClusterMetadata& metadata = view.get_metadata();
@@ -85,6 +100,13 @@ MetadataDelta select_records(const ClusterView& view, const ClusterMetadata& cop
     assignment.is_sealed |= known != nullptr && known->is_sealed;
   }
   return snapshot;
+}
+
+tl::unexpected<Error> make_conversion_error(const ClusterMetadata& copy) {
+  return make_error(ErrorCode::kUnavailable,
+                    "{} to format version {}, which needs a majority of its members on the release "
+                    "of its primary",
+                    kConversionMessagePrefix, copy.get_format_version());
 }
 
 Lineage merge_lineages(const ClusterMetadata& metadata, const ClusterMetadata& copy) {
@@ -138,13 +160,20 @@ Result<std::vector<std::string>> merge_metadata(ClusterView& view, const Metadat
                       "node that `vrlog cluster status` names",
                       copy.version);
   }
-  const FormatVersion version = std::min(metadata.get_format_version(), view.entry_format_version);
-  if (const std::string blocker = find_metadata_revert_blocker(copy, version); !blocker.empty()) {
+  if (const std::string blocker = find_metadata_revert_blocker(copy, metadata.get_format_version());
+      !blocker.empty()) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the control group is at format version {} and the node's metadata uses {}; "
                       "restore the control nodes from a copy made after `upgrade finalize`",
-                      version, blocker);
+                      metadata.get_format_version(), blocker);
   }
+  if (metadata.get_format_version() < copy.get_format_version()) {
+    start_branch(view, random_value);
+    raise_control_format(view, copy);
+    return make_conversion_error(copy);
+  }
+  if (view.entry_format_version < copy.get_format_version()) return make_conversion_error(copy);
+  const FormatVersion version = std::min(metadata.get_format_version(), view.entry_format_version);
   const ClusterMetadata previous = metadata;
   // The copy's branch is added last, so an interrupted merge leaves the control group behind.
   start_branch(view, random_value);

@@ -10,9 +10,12 @@ void start_branch(ClusterView& view, std::uint64_t random_value);
 
 void retire_disk(ClusterView& view, DiskId disk);
 
+inline constexpr std::string_view kConversionMessagePrefix = "the control group is converting";
+
 // Adds the changes of a node's copy that the control group has lost, and describes them. A topic is
 // deleted only if one of the two histories deleted it. For any other record that both have, the
-// copy prevails.
+// copy prevails. Returns kUnavailable until the control group has converted to the copy's format
+// version, which the first call starts.
 Result<std::vector<std::string>> merge_metadata(ClusterView& view, const MetadataDelta& snapshot,
                                                 std::uint64_t random_value);
 
