@@ -118,11 +118,19 @@ void print_spare_space(const Json& status) {
 
 }  // namespace
 
+void print_unreplicated_groups(const Json& response) {
+  if (const std::uint64_t count = response.value("unreplicated_group_count", 0U); count > 0)
+    fmt::print(
+        "  Partitions with one replica are unavailable while their node restarts: {} in all.\n",
+        count);
+}
+
 void print_cluster_status(const Json& status) {
   fmt::print("Cluster {} is {}.\n", format_value(status.at("cluster_id")),
              status.at("is_healthy") ? "healthy" : "NOT healthy");
   fmt::print("Safe to restart the next node: {}\n", status.at("is_restart_safe") ? "yes" : "NO");
   print_first_lines(status.at("restart_blockers"), kMaxRowCount);
+  print_unreplicated_groups(status);
   if (!status.at("warnings").empty()) fmt::print("Warnings:\n");
   print_first_lines(status.at("warnings"), kMaxRowCount);
   print_hints(status);

@@ -1,6 +1,7 @@
 #include <unistd.h>
 
 #include "cli/admin_command.h"
+#include "cli/cluster_status.h"
 #include "cli/commands.h"
 #include "cli/progress.h"
 #include "cli/upgrade_options.h"
@@ -254,7 +255,10 @@ Command make_node_command() {
        {"node.drain",
         "Obtain a restart permit for a node and move its primaries to other nodes.",
         {id},
-        make_line_printer("Node {node_id} is drained and safe to restart."),
+        [](const Json& response) {
+          make_line_printer("Node {node_id} is drained and safe to restart.")(response);
+          print_unreplicated_groups(response);
+        },
         drain_node,
         "10m"},
        {"node.undrain",

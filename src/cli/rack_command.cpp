@@ -1,4 +1,5 @@
 #include "cli/admin_command.h"
+#include "cli/cluster_status.h"
 #include "cli/commands.h"
 
 namespace vrlog::cli {
@@ -25,7 +26,11 @@ Command make_rack_command() {
       {{"rack.drain",
         "Obtain restart permits for all nodes of a rack and move their primaries to other racks.",
         {rack},
-        make_line_printer("Rack {rack} is drained and safe to restart: nodes {node_ids}."),
+        [](const Json& response) {
+          make_line_printer("Rack {rack} is drained and safe to restart: nodes {node_ids}.")(
+              response);
+          print_unreplicated_groups(response);
+        },
         call_for_present_nodes,
         "10m"},
        {"rack.undrain",

@@ -310,6 +310,7 @@ Result<Json> get_cluster_status(ClusterView& view, const Arguments& arguments) {
                          status["unreadable_group_count"] == 0;
   status["is_restart_safe"] = blockers.empty();
   status["restart_blockers"] = blockers;
+  status["unreplicated_group_count"] = count_unreplicated_groups(metadata);
   return status;
 }
 

@@ -200,6 +200,8 @@ Result<Json> drain_nodes(ClusterView& view, const std::vector<NodeId>& nodes,
     TRY(check_may_start(arguments, "drain"));
   Json json = advance_nodes(nodes, [&](NodeId node) { return advance_drain(view, node); });
   json["has_started"] = std::ranges::any_of(nodes, is_draining);
+  if (json.at("is_complete") == true)
+    json["unreplicated_group_count"] = count_unreplicated_groups(view.get_metadata(), nodes);
   return json;
 }
 

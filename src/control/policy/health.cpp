@@ -117,6 +117,20 @@ bool is_in_service(const ClusterMetadata& metadata, GroupId group, bool has_majo
   return !deletion || !deletion->is_purged();
 }
 
+std::size_t count_unreplicated_groups(const ClusterMetadata& metadata,
+                                      const std::optional<std::vector<NodeId>>& nodes) {
+  std::size_t count = 0;
+  for (const auto& [id, topic] : metadata.topics) {
+    if (topic->config.deletion) continue;
+    count += std::ranges::count_if(topic->partitions, [&](const auto& assignment) {
+      const std::vector<format::Member>& members = assignment->membership.members;
+      return members.size() == 1 &&
+             (!nodes || std::ranges::count(*nodes, members.front().node) > 0);
+    });
+  }
+  return count;
+}
+
 bool is_in_service(const ClusterView& view, GroupId group) {
   const ClusterMetadata& metadata = view.get_metadata();
   const Assignment* assignment = metadata.find_assignment(group);

@@ -36,6 +36,12 @@ NodeProblems list_node_problems(const ClusterView& view, NodeId node);
 bool is_in_service(const ClusterMetadata& metadata, GroupId group, bool has_majority = false);
 bool is_in_service(const ClusterView& view, GroupId group);
 
+// Counts the groups of live topics that have one member, which no restart can keep available. With
+// nodes, it counts only those whose member is on one of them.
+std::size_t count_unreplicated_groups(
+    const ClusterMetadata& metadata,
+    const std::optional<std::vector<NodeId>>& nodes = std::nullopt);
+
 // Returns whether the primary lists node as in sync and node itself is up and agrees.
 bool is_in_sync(const ClusterView& view, const GroupObservation& report, NodeId node);
 

@@ -147,9 +147,13 @@ function showSummary(cluster) {
     : "the control group has no quorum, so this page may be stale";
   replaceContent("identity", `cluster ${cluster.cluster_id}; `, control);
   const [color, health] = describeHealth(cluster);
+  const count = cluster.unreplicated_group_count;
+  const exceptions = count > 0
+    ? [`Partitions with one replica are unavailable while their node restarts: ${count} in all.`]
+    : [];
   showVerdict(color,
     `${health}. It is ${cluster.is_restart_safe ? "safe" : "not safe"} to restart the next node.`,
-    [...cluster.restart_blockers, ...cluster.warnings]);
+    [...cluster.restart_blockers, ...exceptions, ...cluster.warnings]);
 }
 
 // Returns a line of links to the pages of other nodes that were up, from different racks first.
