@@ -1,6 +1,5 @@
 // Requests and replies that the network delays beyond later ones.
 #include "fault_cluster.h"
-#include "known_bug.h"
 
 namespace vrlog::control {
 namespace {
@@ -73,7 +72,7 @@ TEST(CutOffCoordinator, AcceptsNoCommitAfterAConfirmedDeletion) {
   ASSERT_EQ(deletion.value().results.at(0).error, protocol::kNoError);
   const auto commit = cluster.try_request(coordinator, make_commit(0, group_id));
   const protocol::KafkaError error = kafka::get_first_partition(commit.value()).error;
-  expect_known_bug(2216, [&] { EXPECT_NE(error, protocol::kNoError); });
+  EXPECT_NE(error, protocol::kNoError);
 }
 
 // The old connection of a producer without idempotence has a network path of its own.

@@ -127,7 +127,8 @@ Result<Json> undelete_topic(ClusterView& view, const Arguments& arguments) {
 Result<Json> check_deletion(ClusterView& view, const Arguments& arguments) {
   const Topic* topic =
       view.get_metadata().find_topic(TRY(arguments.get_value<TopicId>("topic_id")));
-  if (topic == nullptr || !topic->config.deletion || !may_acknowledge_appends(view, *topic))
+  if (topic == nullptr || !topic->config.deletion ||
+      (!may_acknowledge_appends(view, *topic) && !may_serve_offsets(view, *topic)))
     return Json::object();
   return make_unconfirmed_deletion_error(view, *topic);
 }

@@ -80,6 +80,18 @@ bool are_coordinators_informed(const ClusterView& view, const TopicDeletion& del
   return true;
 }
 
+bool are_coordinator_majorities_informed(const ClusterView& view, const TopicDeletion& deletion) {
+  const Topic* offsets = view.get_metadata().find_topic(kConsumerGroupTopic);
+  const auto is_informed = [&](NodeId node) { return has_applied_deletion(view, node, deletion); };
+  return offsets == nullptr ||
+         std::ranges::all_of(offsets->partitions, [&](const auto& assignment) {
+           return assignment->is_sealed ||
+                  std::cmp_greater_equal(
+                      std::ranges::count_if(assignment->list_member_nodes(), is_informed),
+                      assignment->membership.get_majority_size());
+         });
+}
+
 }  // namespace
 
 std::vector<NodeId> list_unconfirmed_nodes(const ClusterView& view, const TopicDeletion& deletion) {
@@ -95,6 +107,19 @@ bool may_acknowledge_appends(const ClusterView& view, const Topic& topic) {
   const auto timer = view.topic_timers.deletions.find(topic.id);
   return timer == view.topic_timers.deletions.end() ||
          !are_groups_fenced(view, topic, timer->second.fence_version);
+}
+
+bool may_serve_offsets(const ClusterView& view, const Topic& topic) {
+  const TopicDeletion& deletion = *topic.config.deletion;
+  if (deletion.has_stopped) return false;
+  const auto timer = view.topic_timers.deletions.find(topic.id);
+  if (timer == view.topic_timers.deletions.end()) return true;
+  const std::optional<Duration> majority_time = timer->second.coordinator_majority_time;
+  // That is four surveys of a primary that is cut off from the control group.
+  if (majority_time &&
+      view.topic_timers.run_time - *majority_time >= 2 * view.options.session_timeout)
+    return false;
+  return !are_coordinators_informed(view, deletion, timer->second);
 }
 
 void fence_outdated_process(ClusterView& view, const NodeRegistration& process,
@@ -118,6 +143,9 @@ void fence_outdated_process(ClusterView& view, const NodeRegistration& process,
 
 TopicDeletion advance_fencing(const ClusterView& view, const Topic& topic, DeletionTimer& timer) {
   TopicDeletion deletion = *topic.config.deletion;
+  if (!deletion.has_stopped && !timer.coordinator_majority_time &&
+      are_coordinator_majorities_informed(view, deletion))
+    timer.coordinator_majority_time = view.topic_timers.run_time;
   deletion.fenced_nodes = choose_fenced_nodes(view, topic, timer);
   if (deletion != topic.config.deletion) {
     timer.fence_version = view.get_metadata().version + 1;

@@ -14,6 +14,10 @@ std::vector<NodeId> list_unconfirmed_nodes(const ClusterView& view, const TopicD
 // Returns whether a majority of one of the deleted topic's groups may not know of the deletion.
 bool may_acknowledge_appends(const ClusterView& view, const Topic& topic);
 
+// Returns whether a coordinator may not know of the deletion. One that is cut off from the control
+// group learns of it from a majority of its partition (node/assignment/deletion_survey.h).
+bool may_serve_offsets(const ClusterView& view, const Topic& topic);
+
 // Fences a new process in the topics that were deleted after known_version, the version of its
 // metadata. Call it before the process is registered.
 void fence_outdated_process(ClusterView& view, const NodeRegistration& process,

@@ -218,7 +218,8 @@ std::vector<std::shared_ptr<const Topic>> list_deleted_topics(const ClusterMetad
 tl::unexpected<Error> make_unconfirmed_deletion_error(const ClusterView& view, const Topic& topic) {
   return make_error(
       ErrorCode::kUnavailable,
-      "the deleted topic {:?} may still acknowledge appends: nodes [{}] have not confirmed its "
+      "the deleted topic {:?} may still acknowledge appends or commits: nodes [{}] have not "
+      "confirmed its "
       "deletion. Reconnect them or, if they are stopped for good, run `vrlog topic delete {} "
       "--purge --force`",
       get_original_name(topic.name),

@@ -12,6 +12,8 @@ struct DeletionTimer {
   std::optional<Duration> fence_time;
   // A version that includes the last change of TopicDeletion::fenced_nodes.
   MetadataVersion fence_version;
+  // The run_time since which a majority of each coordinator partition has known of the deletion.
+  std::optional<Duration> coordinator_majority_time;
 };
 
 struct TopicTimers {

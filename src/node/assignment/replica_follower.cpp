@@ -23,6 +23,7 @@ void ReplicaFollower::configure_replica(replica::HostedReplica& replica) {
            .is_mirror_target = config.is_mirror_target,
            .may_have_predecessor = owner_.topic_names_.has_predecessor(topic),
            .has_shared_name = owner_.topic_names_.has_shared_name(topic),
+           .is_renamed = topic.state.previous_name.has_value(),
            .min_leader_epoch = topic.min_leader_epoch,
            .min_record_epoch = topic.min_record_epoch,
            .compaction = config.compaction});
@@ -125,7 +126,8 @@ Duration ReplicaFollower::get_idle_duration() const {
 bool ReplicaFollower::prepare_leading(replica::HostedReplica& replica) {
   if (group_.topic != kConsumerGroupTopic) return true;
   return owner_.deletion_surveys_
-      .try_emplace(group_, get_context(), owner_.dependencies_.node, replica)
+      .try_emplace(group_, get_context(), owner_.dependencies_.node, replica,
+                   owner_.dependencies_.options.control.session_timeout)
       .first->second.poll_members();
 }
 
