@@ -4,6 +4,7 @@ complete and are checked where they were recorded."""
 import json
 import math
 import random
+import signal
 import subprocess
 import time
 from collections import defaultdict
@@ -99,8 +100,15 @@ def generate_load(machine: Machine, bench_binary: Path, stock_binary: Path | Non
 
 def stop_load(machine: Machine) -> None:
     """End a background load, and wait for its last acknowledgements and reads."""
-    for name in ("stock", "load"):
-        stop_process(machine, name)
+    try:
+        stop_process(machine, "stock")
+    except BenchmarkError as error:
+        # librdkafka can deadlock (bug 4241). The report fails, but the other histories are checked.
+        stop_process(machine, "stock", signal.SIGKILL)
+        history = max(machine.work_directory.glob("*.stock.history"))
+        history.rename(history.with_suffix(".incomplete"))
+        machine.record_event("error", label="stop-load", error=str(error))
+    stop_process(machine, "load")
 
 
 def list_partitions(machine: Machine) -> list[Any]:
