@@ -1,16 +1,16 @@
-"""Four nodes with 10,000 replicas each, all of one topic with uneven traffic of stock clients."""
+"""Four nodes with 10,000 replicas each, all of one topic with uneven traffic."""
 
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any
 
-from suite.cluster import VrlogCluster
+from suite.cluster import Cluster, VrlogCluster
 from suite.dense_nodes import restart_node
 from suite.disruption_cases import SHORT_RECOVERY_S, copy_binary, run_events, upgrade_nodes
-from suite.experiment import Experiment
+from suite.experiment import Experiment, Measurement
 from suite.mock_cluster import MockCluster
 from suite.processes import capture_output
 from suite.server_metrics import MetricsMeter
@@ -28,6 +28,31 @@ NATIVE_CLIENT: Flags = {"driver": "kafka", "metadata_max_age": "5m", "max_batch"
 LOAD = {"rate": 40_000, "producers": 4, "threads": 2, "consumer_threads": 1, "keys": 100_000,
         "zipf": 1.4, "record_size": "20:20,100:75,4KiB:5"}
 CHANGING_RATE = {"rate": [], "schedule": "5s:30000,3s:60000"}
+# librdkafka visits every partition for each request. It cannot send LOAD even to mock brokers.
+STOCK_RATE = {"rate": 1000, "schedule": [], "producers": 2}
+
+
+@dataclass(frozen=True)
+class StockExperiment(Experiment):
+    """Measures librdkafka, which adds STOCK_RATE to a load of NATIVE_CLIENT and tails both."""
+
+    def run_load(self, cluster: Cluster, action: Callable[[], object] | None = None, /,
+                 **flags: object) -> Measurement:
+        paths = [cluster.directory / f"{name}.history" for name in ("native", "stock", "read")]
+        loads: list[Measurement] = []
+
+        def run_stock_clients() -> None:
+            loads.append(Experiment.run_load(self, cluster, action, history=paths[1],
+                                             no_verify="true", **{**flags, **STOCK_RATE}))
+
+        Experiment.run_load(
+            replace(self, case_name=f"{self.case_name}-native", warmup_s=0), cluster,
+            run_stock_clients, history=paths[0], no_verify="true", consumers=0, **NATIVE_CLIENT,
+            **{name: flags[name] for name in (*LOAD, *CHANGING_RATE) if name in flags})
+        capture_output(*self.make_bench_command(cluster, "read", history=paths[2],
+                                                no_verify="true"))
+        capture_output(self.bench_binary, "check", *paths)
+        return loads[0]
 
 
 def record_window(experiment: Experiment, summary: Any, limits: Mapping[str, float],
@@ -46,8 +71,10 @@ def record_window(experiment: Experiment, summary: Any, limits: Mapping[str, flo
                                     ("<=", limits[name]) if name in limits else None)
 
 
-def extend_warmup(experiment: Experiment) -> Experiment:
-    return replace(experiment, warmup_s=WARMUP_FACTOR * experiment.warmup_s)
+def prepare_experiment(experiment: Experiment, client: Flags) -> Experiment:
+    """Returns the experiment that measures client, after the full warm-up."""
+    extended = replace(experiment, warmup_s=WARMUP_FACTOR * experiment.warmup_s)
+    return StockExperiment(**vars(extended)) if client == STOCK_CLIENT else extended
 
 
 @contextmanager
@@ -60,7 +87,7 @@ def measure_steady_load(experiment: Experiment, client: Flags = STOCK_CLIENT) ->
     """40,000 uneven records/s to one topic of 13,400 partitions on four nodes."""
     with start_dense_cluster(experiment) as cluster:
         meter = MetricsMeter(cluster)
-        load = extend_warmup(experiment).run_load(cluster, **LOAD, **client)
+        load = prepare_experiment(experiment, client).run_load(cluster, **LOAD, **client)
         delta = meter.measure_delta()
         resident_mib = cluster.read_peak_resident_mib()
     record_window(experiment, load.report["total"],
@@ -74,24 +101,26 @@ def measure_steady_load(experiment: Experiment, client: Flags = STOCK_CLIENT) ->
 
 
 def measure_mock_brokers(experiment: Experiment) -> None:
-    """The producers of dense-topic against mock brokers."""
+    """The librdkafka producers of dense-topic against mock brokers."""
     mock = replace(experiment, system=replace(experiment.system, cluster_class=MockCluster))
     with mock.start_cluster(PARTITION_COUNT, node_count=NODE_COUNT) as cluster:
-        load = mock.run_load(cluster, **LOAD, **STOCK_CLIENT, consumers=0, no_verify="true")
+        load = mock.run_load(cluster, consumers=0, no_verify="true",
+                             **{**LOAD, **STOCK_CLIENT, **STOCK_RATE})
     record_window(experiment, load.report["total"], {})
 
 
-def run_node_events(experiment: Experiment, cluster: VrlogCluster,
+def run_node_events(experiment: Experiment, cluster: VrlogCluster, client: Flags,
                     actions: Mapping[int, Callable[[int], object]], **flags: Any) -> Any:
     """Calls each action with its key, which is a node ID, and returns the load's report."""
     partitions = cluster.list_partitions()
     return run_events(
-        extend_warmup(experiment), cluster,
+        prepare_experiment(experiment, client), cluster,
         {f"node {node_id}": partial(action, node_id) for node_id, action in actions.items()},
         SHORT_RECOVERY_S,
         event_fields={f"node {node_id}": {"partitions": [
             index for index, partition in enumerate(partitions)
-            if node_id in partition["replicas"]]} for node_id in actions}, **{**LOAD, **flags})
+            if node_id in partition["replicas"]]} for node_id in actions},
+        **{**LOAD, **client, **flags})
 
 
 def record_events(experiment: Experiment, report: Any, max_stall_ms: int) -> None:
@@ -108,7 +137,7 @@ def measure_upgrades(experiment: Experiment, client: Flags = STOCK_CLIENT) -> No
     binary = copy_binary(experiment)
     with start_dense_cluster(experiment) as cluster:
         upgrade = partial(upgrade_nodes, binary, cluster)
-        report = run_node_events(experiment, cluster, {2: upgrade, 4: upgrade}, **client)
+        report = run_node_events(experiment, cluster, client, {2: upgrade, 4: upgrade})
     record_events(experiment, report, 50)
 
 
@@ -116,7 +145,7 @@ def measure_restarts(experiment: Experiment, client: Flags = STOCK_CLIENT) -> No
     """The load of dense-topic while two nodes are stopped and started."""
     with start_dense_cluster(experiment) as cluster:
         restart = partial(restart_node, cluster, PARTITION_COUNT, "stop")
-        report = run_node_events(experiment, cluster, {2: restart, 4: restart}, **client)
+        report = run_node_events(experiment, cluster, client, {2: restart, 4: restart})
     record_events(experiment, report, 200)
 
 
@@ -130,9 +159,9 @@ def measure_mixed_events(experiment: Experiment, client: Flags = STOCK_CLIENT) -
             upgrade_nodes(binary, cluster, node_id)
             replay.result()
 
-        report = run_node_events(experiment, cluster, {
+        report = run_node_events(experiment, cluster, client, {
             2: upgrade_beside_replay, 4: partial(restart_node, cluster, PARTITION_COUNT, "stop")},
-            **CHANGING_RATE, **client)
+            **CHANGING_RATE)
     record_window(experiment, report["total"], {"p99.9, ms": 50, "longest stall, ms": 200})
 
 
