@@ -129,9 +129,11 @@ class VrlogCluster(Cluster):
     def start_nodes(self) -> None:
         settings = dict(self.system.settings)
         uses_systemd = settings.pop("systemd", None) == "true"
+        rack_options = ("--racks", settings.pop("racks")) if "racks" in settings else ()
         # A new node chooses its shard count from its affinity.
         cpus = self.cpus if self.get_data_directory(1).exists() else self.get_node_cpus(1)
         self.run_dev(cpus, "up", "--base-port", self.base_port, "--nodes", len(self.node_ids),
+                     *rack_options,
                      *("--secure" if key == "secure" and self.is_secure else f"--set={key}={value}"
                        for key, value in settings.items()))
         if self.is_secure:

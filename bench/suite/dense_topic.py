@@ -79,7 +79,9 @@ def prepare_experiment(experiment: Experiment, client: Flags) -> Experiment:
 
 @contextmanager
 def start_dense_cluster(experiment: Experiment) -> Iterator[VrlogCluster]:
-    with experiment.start_vrlog_cluster(PARTITION_COUNT, node_count=NODE_COUNT) as cluster:
+    """With fewer racks than nodes, the nodes would have unequal numbers of replicas."""
+    with experiment.start_vrlog_cluster(PARTITION_COUNT, node_count=NODE_COUNT,
+                                        racks=NODE_COUNT) as cluster:
         yield cluster
 
 
