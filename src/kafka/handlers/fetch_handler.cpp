@@ -4,6 +4,7 @@
 
 #include "base/concatenate.h"
 #include "base/probe.h"
+#include "base/ring_queue.h"
 #include "kafka/connection/connection.h"
 #include "kafka/connection/fetch_session.h"
 #include "kafka/connection/fetch_waits.h"
@@ -49,6 +50,11 @@ constexpr std::int64_t kMaxUnbudgetedSize = 32 * 1024;
 // A partition that returned more gets no wait until the next Fetch: its records would probably
 // arrive before that Fetch and be read twice.
 constexpr std::int64_t kMaxTailingSize = 16 * 1024;
+// A Fetch starts at most this many queries or reads in one event-loop iteration. They take about
+// 1 ms of the primary's time. See journal/design/wide-fetches.md.
+constexpr std::size_t kMaxBurstSize = 128;
+// The next burst of queries follows once half of them are answered, or after this interval.
+constexpr Duration kMaxBurstInterval = 2ms;
 
 // One Fetch request. A partition without a wait to adopt is first asked for its offsets, which
 // takes no memory. If it has records, they are read within the budgets; otherwise a wait is
@@ -79,8 +85,12 @@ class FetchOperation final : public FetchWaits::Listener,
     waits_.set_listener(weak_from_this(), isolation_);
     for (Cursor& cursor : cursors_) {
       waits_.get_validations().record_fetch(cursor.group, cursor.client_epoch);
-      if (!is_long_poll() || !adopt_wait(cursor)) start_query(cursor);
+      if (is_long_poll() && adopt_wait(cursor)) continue;
+      ++query_count_;
+      cursor.is_query_pending = true;
+      queued_cursors_.push_element(&cursor);
     }
+    submit_queued_queries();
     advance_operation();
   }
 
@@ -92,7 +102,9 @@ class FetchOperation final : public FetchWaits::Listener,
       // Records can have been appended and deleted between the answer and this Fetch. A reply
       // without records may also have been answered before its answer_time.
       hit_probe<"kafka.adopted_wait_outdated">();
-      return start_query(cursor);
+      // Among thousands of partitions, some wait always expires, which must not delay a response.
+      if (!reply.data.empty() || !is_response_due()) start_query(cursor);
+      return;
     }
     handle_reply(cursor, Step::kWait, std::move(reply));
   }
@@ -108,6 +120,7 @@ class FetchOperation final : public FetchWaits::Listener,
     std::int64_t remaining_size = 0;
     FetchPartitionResponse* result = nullptr;
     std::int64_t reserved_size = 0;
+    MonotonicTime query_time;
     bool is_query_pending = false;
     bool has_adopted_wait = false;
     // A size limit has left records out, so the client's throughput depends on its request rate.
@@ -121,6 +134,11 @@ class FetchOperation final : public FetchWaits::Listener,
 
   // Any other request is answered at once, so it could overtake the reply to an adopted wait.
   bool is_long_poll() const { return max_wait_ms_ > 0 && min_size_ > 0; }
+
+  bool is_response_due() const {
+    return should_stop_waiting_ || record_size_ >= min_size_ || !readable_cursors_.empty() ||
+           loop_.get_monotonic_time() >= start_time_ + (max_wait_ms_ * 1ms);
+  }
 
   std::size_t get_index(const Cursor& cursor) const { return &cursor - cursors_.data(); }
 
@@ -217,11 +235,35 @@ class FetchOperation final : public FetchWaits::Listener,
     submit_fetch(cursor, Step::kQuery, 0);
   }
 
-  void start_wait(const Cursor& cursor, std::int64_t max_size) {
+  void submit_queued_queries() {
+    burst_time_ = loop_.get_monotonic_time();
+    for (std::size_t count = 0; count < kMaxBurstSize && !queued_cursors_.empty(); ++count)
+      submit_fetch(*queued_cursors_.pop_element(), Step::kQuery, 0);
+  }
+
+  void schedule_queued_queries() {
+    const bool is_busy = query_count_ - queued_cursors_.size() > kMaxBurstSize / 2;
+    const Duration delay = burst_time_ + kMaxBurstInterval - loop_.get_monotonic_time();
+    call_->start_timer(is_busy ? std::max(delay, Duration{}) : Duration{},
+                       [self = shared_from_this()] {
+                         self->submit_queued_queries();
+                         self->advance_operation();
+                       });
+  }
+
+  // Waits that follow the queries at once share their pace. Each gets another extension, because
+  // they would otherwise expire together for as long as their partitions are idle.
+  void start_staggered_wait(const Cursor& cursor) {
+    start_wait(cursor, std::min(cursor.remaining_size, max_size_),
+               kWaitExtensionMs * (get_index(cursor) + 1) / cursors_.size());
+  }
+
+  void start_wait(const Cursor& cursor, std::int64_t max_size,
+                  std::uint32_t extension_ms = kWaitExtensionMs) {
     waits_.start_wait(cursor.group,
                       {.offset = cursor.offset,
                        .max_size = static_cast<std::uint32_t>(max_size),
-                       .max_wait_ms = max_wait_ms_ + kWaitExtensionMs,
+                       .max_wait_ms = max_wait_ms_ + extension_ms,
                        .wait_token = wait_token_,
                        .isolation = isolation_},
                       cursor.offsets, get_index(cursor), context_.get_coarse_time());
@@ -234,6 +276,7 @@ class FetchOperation final : public FetchWaits::Listener,
         .min_size = step == Step::kQuery && !is_long_poll() ? 0U : 1U,
         .wait_token = wait_token_,
         .isolation = isolation_};
+    if (step == Step::kQuery) cursor.query_time = context_.get_coarse_time();
     auto on_reply = [self = shared_from_this(), &cursor, step](vsr::Reply reply) {
       self->handle_reply(cursor, step, std::move(reply));
     };
@@ -249,7 +292,7 @@ class FetchOperation final : public FetchWaits::Listener,
   void handle_reply(Cursor& cursor, Step step, vsr::Reply reply) {
     const MonotonicTime now = loop_.get_monotonic_time();
     if (step == Step::kQuery && reply.outcome == vsr::Outcome::kCompleted) {
-      history_->record_query(now - start_time_);
+      history_->record_query(now - cursor.query_time);
     }
     partition::FetchReply body;
     KafkaError error = parse_read_reply(reply, cursor.client_epoch, body);
@@ -284,7 +327,10 @@ class FetchOperation final : public FetchWaits::Listener,
     if (size > 0) history_->record_read(cursor.group.topic, reply.data);
     const bool has_usable_records = size > 0 && size <= std::min(cursor.remaining_size, max_size_);
     if (step != Step::kRead && error == kNoError && !has_usable_records) {
-      (cursor.offset < body.end_offset ? readable_cursors_ : idle_cursors_).push_back(&cursor);
+      const bool is_idle = cursor.offset >= body.end_offset;
+      if (is_idle && is_long_poll() && !queued_cursors_.empty())
+        return start_staggered_wait(cursor);
+      (is_idle ? idle_cursors_ : readable_cursors_).push_back(&cursor);
       return;
     }
     if (error == kNoError && add_records(cursor, std::move(reply.data), aborted_ranges) &&
@@ -334,9 +380,10 @@ class FetchOperation final : public FetchWaits::Listener,
       max_size_ = std::min(max_size_, kReducedFetchSize);
     }
     if (read_count_ == 0) first_read_index_ = SIZE_MAX;
-    std::ranges::sort(readable_cursors_, std::greater{});
+    if (!std::ranges::is_sorted(readable_cursors_, std::greater{}))
+      std::ranges::sort(readable_cursors_, std::greater{});
     call_->set_output_reservation(record_size_ + reserved_size_);
-    while (!readable_cursors_.empty()) {
+    while (!readable_cursors_.empty() && std::max(read_count_, burst_read_count_) < kMaxBurstSize) {
       Cursor& cursor = *readable_cursors_.back();
       const bool is_first = get_index(cursor) < std::min(first_filled_index_, first_read_index_);
       const std::int64_t free_size = max_size_ - (is_first ? 0 : record_size_ + reserved_size_);
@@ -359,10 +406,18 @@ class FetchOperation final : public FetchWaits::Listener,
       reserved_size_ += cursor.reserved_size;
       call_->set_output_reservation(record_size_ + reserved_size_);
       ++read_count_;
+      ++burst_read_count_;
       cursor.has_backlog = expected_size >= size;
       submit_fetch(cursor, Step::kRead, size);
       readable_cursors_.pop_back();
     }
+  }
+
+  void schedule_read_burst() {
+    call_->start_timer({}, [self = shared_from_this()] {
+      self->burst_read_count_ = 0;
+      self->advance_operation();
+    });
   }
 
   void wait_for_budget() {
@@ -386,7 +441,7 @@ class FetchOperation final : public FetchWaits::Listener,
     auto late_cursors = cursors_ | std::views::filter(&Cursor::is_query_pending);
     MonotonicTime deadline = now;
     for (const Cursor& cursor : late_cursors) {
-      const MonotonicTime silence_start = history_->record_silence(cursor.group, start_time_);
+      const MonotonicTime silence_start = history_->record_silence(cursor.group, cursor.query_time);
       if (!find_recent_offsets(cursor))
         deadline = std::max(deadline, silence_start + kMaxOffsetsWait);
     }
@@ -418,25 +473,26 @@ class FetchOperation final : public FetchWaits::Listener,
 
   void advance_operation() {
     if (!call_->is_active()) return;
-    const Duration age = loop_.get_monotonic_time() - start_time_;
+    if (!queued_cursors_.empty()) return schedule_queued_queries();
+    const MonotonicTime now = loop_.get_monotonic_time();
+    const Duration age = now - start_time_;
+    const Duration query_delay = burst_time_ + query_timeout_ - now;
     const Duration max_wait = std::chrono::milliseconds(max_wait_ms_);
     report_fenced_cursors(age >= max_wait);
     // Request order decides which partitions are read, so reads wait for all offsets.
-    if (!readable_cursors_.empty() && query_count_ > 0 && age < query_timeout_) {
-      return schedule_advance_after(query_timeout_ - age);
-    }
+    if (!readable_cursors_.empty() && query_count_ > 0 && query_delay > 0s)
+      return schedule_advance_after(query_delay);
     start_reads();
+    if (!readable_cursors_.empty() && burst_read_count_ == kMaxBurstSize)
+      return schedule_read_burst();
     if (read_count_ > 0) return;
     if (!readable_cursors_.empty() && record_size_ == 0) return wait_for_budget();
     const bool has_result = should_stop_waiting_ || record_size_ > 0;
-    const bool is_due = should_stop_waiting_ || record_size_ >= min_size_ || age >= max_wait ||
-                        !readable_cursors_.empty();
+    const bool is_due = is_response_due();
     if (is_due && query_count_ == 0) return send_response();
     // A response with nothing but errors could only make the client ask again.
-    if (is_due && (has_result || query_count_ < cursors_.size())) {
-      return age < query_timeout_ ? schedule_advance_after(query_timeout_ - age)
-                                  : abandon_queries();
-    }
+    if (is_due && (has_result || query_count_ < cursors_.size()))
+      return query_delay > 0s ? schedule_advance_after(query_delay) : abandon_queries();
     for (Cursor* cursor : std::exchange(idle_cursors_, {})) {
       start_wait(*cursor, std::min(cursor->remaining_size, max_size_ - record_size_));
     }
@@ -510,6 +566,8 @@ class FetchOperation final : public FetchWaits::Listener,
   const Duration query_timeout_ = history_->take_query_timeout();
   const std::uint64_t wait_token_;
   const MonotonicTime start_time_ = loop_.get_monotonic_time();
+  // When the latest burst of queries was submitted.
+  MonotonicTime burst_time_;
   const std::uint32_t max_wait_ms_;
   const partition::Isolation isolation_;
   const std::int64_t min_size_;
@@ -517,6 +575,8 @@ class FetchOperation final : public FetchWaits::Listener,
 
   FetchResponse response_;
   std::vector<Cursor> cursors_;
+  // Cursors whose queries wait for a later burst, in request order. query_count_ includes them.
+  RingQueue<Cursor*> queued_cursors_;
   // Cursors with no request in progress, which have unread records or are at the end of the log.
   std::vector<Cursor*> readable_cursors_;
   std::vector<Cursor*> idle_cursors_;
@@ -527,6 +587,7 @@ class FetchOperation final : public FetchWaits::Listener,
   std::size_t first_read_index_ = SIZE_MAX;
   std::size_t query_count_ = 0;
   std::size_t read_count_ = 0;
+  std::size_t burst_read_count_ = 0;
   std::int64_t budget_retry_count_ = 0;
   std::int64_t record_size_ = 0;
   std::int64_t reserved_size_ = 0;

@@ -23,6 +23,7 @@ class LocalRouter : public vsr::RequestRouter {
 
   void submit_request(GroupId group, vsr::Request request, vsr::ReplyCallback on_reply) override {
     Submission submission{group, std::move(request), std::move(on_reply)};
+    submission_times.push_back(loop_.get_monotonic_time());
     if (held_groups.contains(group)) return held_requests.push_back(std::move(submission));
     submission.on_reply = observe_reply(group, std::move(submission.on_reply));
     loop_.defer_task([this, submission = std::move(submission)]() mutable {
@@ -95,6 +96,7 @@ class LocalRouter : public vsr::RequestRouter {
   std::set<GroupId> held_groups;
   std::vector<Submission> held_requests;
   std::map<GroupId, Duration> reply_delays;
+  std::vector<MonotonicTime> submission_times;
   // The bytes of records in all replies.
   std::size_t read_size = 0;
 
