@@ -30,16 +30,18 @@ class FetchWaits {
   void set_listener(std::weak_ptr<Listener> listener, partition::Isolation isolation);
 
   // Replaces any wait for group. offsets is the partition's latest reply, and request.offset must
-  // be its end_offset.
+  // be its end_offset. Without cursor_index, the wait only shows that offsets are still current.
   void start_wait(GroupId group, const partition::FetchRequest& request,
-                  const partition::FetchReply& offsets, std::size_t cursor_index,
+                  const partition::FetchReply& offsets, std::optional<std::size_t> cursor_index,
                   MonotonicTime now);
 
-  // Returns the partition's offsets if a wait at offset is in progress, and was started at
-  // client_epoch or later. Otherwise it forgets any wait for group.
-  std::optional<partition::FetchReply> adopt_wait(GroupId group, Offset offset,
-                                                  std::int32_t client_epoch,
-                                                  std::size_t cursor_index, MonotonicTime now);
+  // Returns the partition's offsets if a wait is in progress, and a Fetch of offset with
+  // client_epoch would get no error. Otherwise it forgets any wait for group. The listener gets the
+  // reply only if offset is the end. The result is valid until the next call of any function.
+  const partition::FetchReply* adopt_wait(GroupId group, Offset offset, std::int32_t client_epoch,
+                                          std::size_t cursor_index, MonotonicTime now);
+  // Requires that adopt_wait has just found a wait for group.
+  void forget_wait(GroupId group) { waits_.erase_value(group); }
 
   // Shared, because a partition can reply after its Fetch and the connection have ended.
   const std::shared_ptr<FetchHistory>& get_history() const { return history_; }

@@ -55,6 +55,9 @@ constexpr std::int64_t kMaxTailingSize = 16 * 1024;
 constexpr std::size_t kMaxBurstSize = 128;
 // The next burst of queries follows once half of them are answered, or after this interval.
 constexpr Duration kMaxBurstInterval = 2ms;
+// This many partitions with unread records are always queried. A further one gets a wait at its
+// end, and no query until that wait ends or the response has room for its records.
+constexpr std::size_t kMinBacklogQueryCount = 32;
 
 // One Fetch request. A partition without a wait to adopt is first asked for its offsets, which
 // takes no memory. If it has records, they are read within the budgets; otherwise a wait is
@@ -222,11 +225,32 @@ class FetchOperation final : public FetchWaits::Listener,
     cursor.result->last_stable_offset = offsets.transactions->stable_offset.value;
   }
 
+  // Returns whether cursor needs no query, because a wait shows that its offsets are current.
   bool adopt_wait(Cursor& cursor) {
-    const auto offsets = waits_.adopt_wait(cursor.group, cursor.offset, cursor.client_epoch,
-                                           get_index(cursor), start_time_);
-    if (offsets) set_offsets(cursor, *offsets);
-    return cursor.has_adopted_wait = offsets.has_value();
+    const partition::FetchReply* offsets = waits_.adopt_wait(
+        cursor.group, cursor.offset, cursor.client_epoch, get_index(cursor), start_time_);
+    if (offsets == nullptr) return false;
+    if (cursor.offset == offsets->end_offset) {
+      cursor.has_adopted_wait = true;
+    } else if (claim_backlog_query(cursor, offsets->end_offset - cursor.offset)) {
+      waits_.forget_wait(cursor.group);
+      return false;
+    } else {
+      hit_probe<"kafka.backlog_query_skipped">();
+      cursor.has_backlog = should_stop_waiting_ = true;
+    }
+    set_offsets(cursor, *offsets);
+    return true;
+  }
+
+  // Returns false if the backlogs before that of cursor will probably fill the response.
+  bool claim_backlog_query(const Cursor& cursor, std::int64_t record_count) {
+    if (backlog_query_count_ >= kMinBacklogQueryCount && backlog_size_ >= max_size_) return false;
+    ++backlog_query_count_;
+    backlog_size_ +=
+        history_->estimate_read_size(cursor.group.topic, record_count, cursor.remaining_size)
+            .value_or(kAssumedBatchSize);
+    return true;
   }
 
   void start_query(Cursor& cursor) {
@@ -260,13 +284,15 @@ class FetchOperation final : public FetchWaits::Listener,
 
   void start_wait(const Cursor& cursor, std::int64_t max_size,
                   std::uint32_t extension_ms = kWaitExtensionMs) {
+    const bool is_at_end = cursor.offset >= cursor.offsets.end_offset;
     waits_.start_wait(cursor.group,
-                      {.offset = cursor.offset,
+                      {.offset = std::max(cursor.offset, cursor.offsets.end_offset),
                        .max_size = static_cast<std::uint32_t>(max_size),
                        .max_wait_ms = max_wait_ms_ + extension_ms,
                        .wait_token = wait_token_,
                        .isolation = isolation_},
-                      cursor.offsets, get_index(cursor), context_.get_coarse_time());
+                      cursor.offsets, is_at_end ? std::optional(get_index(cursor)) : std::nullopt,
+                      context_.get_coarse_time());
   }
 
   void submit_fetch(Cursor& cursor, Step step, std::int64_t max_size) {
@@ -330,6 +356,9 @@ class FetchOperation final : public FetchWaits::Listener,
       const bool is_idle = cursor.offset >= body.end_offset;
       if (is_idle && is_long_poll() && !queued_cursors_.empty())
         return start_staggered_wait(cursor);
+      if (!is_idle && is_long_poll() && step == Step::kQuery &&
+          readable_cursors_.size() >= kMinBacklogQueryCount)
+        start_staggered_wait(cursor);
       (is_idle ? idle_cursors_ : readable_cursors_).push_back(&cursor);
       return;
     }
@@ -588,6 +617,9 @@ class FetchOperation final : public FetchWaits::Listener,
   std::size_t query_count_ = 0;
   std::size_t read_count_ = 0;
   std::size_t burst_read_count_ = 0;
+  // Of the partitions that claim_backlog_query has accepted.
+  std::size_t backlog_query_count_ = 0;
+  std::int64_t backlog_size_ = 0;
   std::int64_t budget_retry_count_ = 0;
   std::int64_t record_size_ = 0;
   std::int64_t reserved_size_ = 0;

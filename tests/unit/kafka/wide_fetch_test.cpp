@@ -106,5 +106,42 @@ TEST_F(WideFetch, ExpiringWaitsCauseNoErrorOnASlowLink) {
   }
 }
 
+TEST_F(WideFetch, ReplayQueriesOnlyThePartitionsThatFitInTheResponse) {
+  append_to_each_partition(1000);
+  request.max_bytes = 20'000;
+  for (std::int64_t count = 0; count < kWidePartitionCount;) {
+    const std::int64_t added_count = fetch_records();
+    ASSERT_GT(added_count, 0);
+    count += added_count;
+    for (const FetchPartitionResponse& result : response.topics.at(0).partitions)
+      ASSERT_EQ(result.high_watermark, 1);
+  }
+  EXPECT_LE(router.submission_times.size(), 8 * kWidePartitionCount);
+}
+
+TEST_F(WideFetch, ReportsAppendAndNewEpochOfPartitionThatWaitsForItsTurn) {
+  constexpr std::int32_t kLastIndex = kWidePartitionCount - 1;
+  append_to_each_partition(1000);
+  request.max_bytes = 20'000;
+  fetch_records();
+  producer.call_broker(make_produce(kLastIndex, "value"));
+  world.run_for(1ms);
+  fetch_records();
+  EXPECT_EQ(response.topics.at(0).partitions.at(kLastIndex).high_watermark, 2);
+  request.topics[0].partitions[kLastIndex].current_leader_epoch = 0;
+  EXPECT_EQ(consumer.call_broker(request).topics.at(0).partitions.at(kLastIndex).error,
+            kFencedLeaderEpoch);
+}
+
+TEST_F(WideFetch, ReplayPassesFirstPartitionsOnceTheyStopAnswering) {
+  append_to_each_partition(1000);
+  request.max_bytes = 20'000;
+  fetch_records();
+  for (std::int32_t index = 0; index < 500; ++index)
+    router.held_groups.insert(get_partition(index));
+  const MonotonicTime start = loop.get_monotonic_time();
+  while (fetch_records() == 0) ASSERT_LT(loop.get_monotonic_time() - start, 1s);
+}
+
 }  // namespace
 }  // namespace vrlog::kafka
