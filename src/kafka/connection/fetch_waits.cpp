@@ -3,7 +3,7 @@
 namespace vrlog::kafka {
 
 void FetchWaits::set_listener(std::weak_ptr<Listener> listener, partition::Isolation isolation) {
-  if (std::exchange(isolation_, isolation) != isolation) waits_ = {};
+  if (std::exchange(isolation_, isolation) != isolation) waits_.clear();
   listener_ = std::move(listener);
   ++listener_id_;
 }

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include "base/ids.h"
 #include "base/time.h"
+#include "kafka/connection/partition_map.h"
 #include "kafka/protocol/offsets.h"
 
 namespace vrlog::kafka {
@@ -41,7 +40,7 @@ class ValidationTracker {
 
   Validation& get_validation(GroupId group, std::int32_t current_leader_epoch);
 
-  absl::flat_hash_map<GroupId, Validation> validations_;
+  PartitionMap<Validation> validations_;
 };
 
 }  // namespace vrlog::kafka

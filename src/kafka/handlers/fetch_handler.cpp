@@ -116,6 +116,10 @@ class FetchOperation final : public FetchWaits::Listener,
   enum class Step : std::uint8_t { kQuery, kRead, kWait };
 
   struct Cursor {
+    // Aggregate initialization would build, zero and move a temporary for each partition.
+    Cursor(GroupId cursor_group, FetchPartitionResponse& cursor_result)
+        : group(cursor_group), result(&cursor_result) {}
+
     GroupId group;
     Offset offset;
     std::int32_t client_epoch = -1;
@@ -152,10 +156,12 @@ class FetchOperation final : public FetchWaits::Listener,
     response_.topics.push_back({topic.name, topic.topic_id});
     auto& results = response_.topics.back().partitions;
     results.reserve(topic.partitions.size());
+    const bool is_shedding = context_.migration.get_shedding_time().has_value();
     for (const FetchPartition& query : topic.partitions) {
       const GroupId group = access.get_group(query.index);
       KafkaError error = context_.check_serving(access, query.index);
-      if (const auto replica = error == kNoError ? claim_read_replica(group) : std::nullopt) {
+      if (const auto replica =
+              error == kNoError && is_shedding ? claim_read_replica(group) : std::nullopt) {
         results.push_back({.index = query.index,
                            .preferred_read_replica = static_cast<std::int32_t>(replica->value)});
         should_stop_waiting_ = true;
@@ -172,9 +178,8 @@ class FetchOperation final : public FetchWaits::Listener,
       // As in Kafka, a repeated partition has its first position and its last values.
       Cursor*& cursor = cursor_index[group];
       if (cursor == nullptr) {
-        results.push_back({.index = query.index});
-        cursors_.push_back({.group = group, .result = &results.back()});
-        cursor = &cursors_.back();
+        results.emplace_back().index = query.index;
+        cursor = &cursors_.emplace_back(group, results.back());
       }
       cursor->offset = Offset(query.fetch_offset);
       cursor->client_epoch = query.current_leader_epoch;
