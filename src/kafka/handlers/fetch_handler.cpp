@@ -12,6 +12,7 @@
 #include "kafka/handlers/current_metadata.h"
 #include "kafka/handlers/handlers.h"
 #include "kafka/handlers/partition_reply.h"
+#include "kafka/handlers/query_burst.h"
 #include "storage/segment/segment_file.h"
 
 namespace vrlog::kafka {
@@ -50,11 +51,6 @@ constexpr std::int64_t kMaxUnbudgetedSize = 32 * 1024;
 // A partition that returned more gets no wait until the next Fetch: its records would probably
 // arrive before that Fetch and be read twice.
 constexpr std::int64_t kMaxTailingSize = 16 * 1024;
-// A Fetch starts at most this many queries or reads in one event-loop iteration. They take about
-// 1 ms of the primary's time. See journal/design/wide-fetches.md.
-constexpr std::size_t kMaxBurstSize = 128;
-// The next burst of queries follows once half of them are answered, or after this interval.
-constexpr Duration kMaxBurstInterval = 2ms;
 // This many partitions with unread records are always queried. A further one gets a wait at its
 // end, and no query until that wait ends or the response has room for its records.
 constexpr std::size_t kMinBacklogQueryCount = 32;
@@ -271,13 +267,12 @@ class FetchOperation final : public FetchWaits::Listener,
   }
 
   void schedule_queued_queries() {
-    const bool is_busy = query_count_ - queued_cursors_.size() > kMaxBurstSize / 2;
-    const Duration delay = burst_time_ + kMaxBurstInterval - loop_.get_monotonic_time();
-    call_->start_timer(is_busy ? std::max(delay, Duration{}) : Duration{},
-                       [self = shared_from_this()] {
-                         self->submit_queued_queries();
-                         self->advance_operation();
-                       });
+    const Duration delay = get_burst_delay(query_count_ - queued_cursors_.size(),
+                                           loop_.get_monotonic_time() - burst_time_);
+    call_->start_timer(delay, [self = shared_from_this()] {
+      self->submit_queued_queries();
+      self->advance_operation();
+    });
   }
 
   // Waits that follow the queries at once share their pace. Each gets another extension, because

@@ -1,10 +1,12 @@
-#include <map>
+#include <absl/container/flat_hash_map.h>
 
+#include "base/ring_queue.h"
 #include "kafka/connection/connection.h"
 #include "kafka/connection/fetch_waits.h"
 #include "kafka/handlers/change_log.h"
 #include "kafka/handlers/handlers.h"
 #include "kafka/handlers/partition_reply.h"
+#include "kafka/handlers/query_burst.h"
 
 namespace vrlog::kafka {
 namespace {
@@ -166,16 +168,53 @@ void run_query(const CallPointer& call, GroupId group, const DeleteRecordsPartit
                });
 }
 
+// Starts the queries of one request in bursts. It drops the rest if the request becomes inactive.
+class QueryQueue : public std::enable_shared_from_this<QueryQueue> {
+ public:
+  // Starts a query, and calls on_done when it is answered.
+  using QueryStarter = Function<void(Task on_done)>;
+
+  explicit QueryQueue(CallPointer call) : call_(std::move(call)) {}
+
+  void add_query(QueryStarter start_query) { queries_.push_element(std::move(start_query)); }
+
+  void start_burst() {
+    burst_time_ = call_->context.get_coarse_time();
+    for (std::size_t count = 0; count < kMaxBurstSize && !queries_.empty(); ++count) {
+      ++unanswered_count_;
+      queries_.pop_element()([self = shared_from_this()] {
+        --self->unanswered_count_;
+        self->schedule_burst();
+      });
+    }
+    schedule_burst();
+  }
+
+ private:
+  void schedule_burst() {
+    if (queries_.empty()) return;
+    call_->start_timer(
+        get_burst_delay(unanswered_count_, call_->context.get_coarse_time() - burst_time_),
+        [self = shared_from_this()] { self->start_burst(); });
+  }
+
+  const CallPointer call_;
+  RingQueue<QueryStarter> queries_;
+  std::size_t unanswered_count_ = 0;
+  MonotonicTime burst_time_;
+};
+
 // Sends one query to each partition of request, and answers when all have replied.
 template <typename Request>
 void query_partitions(const CallPointer& call, const Request& request,
                       Right right = Right::kDescribe) {
   call->is_repeatable = true;
   const auto response = std::make_shared<PartialResponse<Request>>(call);
+  const auto queue = std::make_shared<QueryQueue>(call);
   // Callbacks refer to the elements, so the vectors must not grow.
   response->message.topics.reserve(request.topics.size());
   // A repeated partition is ambiguous, and must not multiply the work.
-  std::map<std::pair<std::string_view, std::int32_t>, int> query_counts;
+  absl::flat_hash_map<std::pair<std::string_view, std::int32_t>, int> query_counts;
   for (const auto& topic : request.topics) {
     for (const auto& query : topic.partitions) ++query_counts[{topic.name, query.index}];
   }
@@ -208,9 +247,17 @@ void query_partitions(const CallPointer& call, const Request& request,
           response->finish_part();
         };
       }
-      run_query(call, access.get_group(query.index), query, result, std::move(on_done));
+      queue->add_query([call, group = access.get_group(query.index), query, &result,
+                        on_done = std::move(on_done)](Task notify_queue) mutable {
+        run_query(call, group, query, result,
+                  [notify_queue = std::move(notify_queue), on_done = std::move(on_done)]() mutable {
+                    notify_queue();
+                    on_done();
+                  });
+      });
     }
   }
+  queue->start_burst();
   response->finish_part();
 }
 

@@ -67,6 +67,17 @@ TEST_F(WideFetch, SpreadsReadsOverIterations) {
   EXPECT_LE(measure_largest_burst(), 256);
 }
 
+TEST_F(WideFetch, SpreadsOffsetLookupsOverIterations) {
+  append_to_each_partition(10);
+  ListOffsetsRequest lookup{.topics = {{kTopic}}};
+  for (std::int32_t index = 0; index < kWidePartitionCount; ++index)
+    lookup.topics[0].partitions.push_back({index});
+  const auto results = consumer.call_broker(lookup).topics.at(0).partitions;
+  ASSERT_EQ(results.size(), kWidePartitionCount);
+  EXPECT_THAT(results, testing::Each(testing::Field(&ListOffsetsPartitionResponse::offset, 1)));
+  EXPECT_LE(measure_largest_burst(), 256);
+}
+
 TEST_F(WideFetch, WaitsOfIdlePartitionsExpireAtDifferentTimes) {
   fetch_records();
   router.submission_times.clear();
