@@ -10,14 +10,22 @@
 
 ## Bursts
 
-A request submits 128 queries or reads at a time. The next queries follow in a later iteration once 64 are answered, or after 2 ms. A request of up to 128 partitions is unchanged.
+`QueryPacer` starts a burst once half of the previous one is answered, or after a timeout, which also enlarges the bursts by 32. A request of up to 128 queries is unchanged.
+Reads start 128 at a time.
+
+| Queries | Burst | Timeout |
+|---|---|---|
+| A scan: an offset request, or a Fetch that mostly names partitions new to its connection | 32 | 10 ms |
+| Any other Fetch, whose queries are for partitions that have just changed | 128 | 2 ms |
 
 | Option | Outcome |
 |---|---|
 | A background job | Not built. Its slice measures the submission, which is a twentieth of the work that follows. |
 | A fixed number in each iteration | Not built. A frontend's iterations are empty, so the shard would still get all queries at once. |
 | A window of queries in flight | Not built. 128 partitions without a primary would block all others. |
-| **The window, with a timeout** | Chosen |
+| 128 queries and 2 ms for all requests | Built first, and lost. I had guessed 8 us for a query. With an idle group it costs about 35 us on each node, as all four are also backups. The timeout then set a rate above capacity, and the start of a replay still had iterations of 31 and 41 ms. |
+| 32 queries and 10 ms for all requests | Not built. With 8 ms between the replicas, a tailing consumer could follow only 4,000 changes of partitions a second. |
+| **Each for its kind of request** | Chosen |
 
 While bursts remain, an idle partition's wait starts at its query's reply, with a lifetime that depends on its position in the request. Its later waits have the full 10.5 s, so they stay apart.
 
@@ -34,7 +42,7 @@ or on a slow link one would always be in flight. I found both by reading. `WideF
 | A query without a confirmation | Not built. It needs a format, and is still one request for each partition. |
 | **A wait at the partition's end** | Chosen. While it lasts, the offsets are as current as those of an idle partition. |
 
-A Fetch queries such partitions in request order, until their estimated backlogs fill the response, and at least 32. Records are still read only after a confirmed query. A queried partition loses
+A Fetch queries such partitions in request order, until their estimated backlogs fill the response, from 32 to 128 of them. Records are still read only after a confirmed query. A queried partition loses
 its wait, so partitions that do not answer give up their turn. The cost is one further wait for each changed partition of a consumer that is behind on more than 32.
 `WideFetch.ReplayQueriesOnlyThePartitionsThatFitInTheResponse` replays 1,000 partitions with fewer than 8,000 requests, against 30,280.
 

@@ -28,6 +28,7 @@ class FetchHistory {
   // partition is served, and one without a primary delays the others little.
   Duration take_query_timeout();
 
+  bool has_partition(GroupId group) const { return partitions_.contains(group); }
   void record_offsets(GroupId group, const partition::FetchReply& offsets, MonotonicTime now);
   // Returns the latest offsets of group, if they arrived after min_time and include fetch_offset.
   std::optional<partition::FetchReply> find_offsets(GroupId group, Offset fetch_offset,

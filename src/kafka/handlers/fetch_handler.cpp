@@ -12,7 +12,7 @@
 #include "kafka/handlers/current_metadata.h"
 #include "kafka/handlers/handlers.h"
 #include "kafka/handlers/partition_reply.h"
-#include "kafka/handlers/query_burst.h"
+#include "kafka/handlers/query_pacer.h"
 #include "storage/segment/segment_file.h"
 
 namespace vrlog::kafka {
@@ -54,6 +54,9 @@ constexpr std::int64_t kMaxTailingSize = 16 * 1024;
 // This many partitions with unread records are always queried. A further one gets a wait at its
 // end, and no query until that wait ends or the response has room for its records.
 constexpr std::size_t kMinBacklogQueryCount = 32;
+constexpr std::size_t kMaxBacklogQueryCount = 128;
+// The most reads that one Fetch has in progress, or starts in one event-loop iteration.
+constexpr std::size_t kMaxReadCount = 128;
 
 // One Fetch request. A partition without a wait to adopt is first asked for its offsets, which
 // takes no memory. If it has records, they are read within the budgets; otherwise a wait is
@@ -89,6 +92,11 @@ class FetchOperation final : public FetchWaits::Listener,
       cursor.is_query_pending = true;
       queued_cursors_.push_element(&cursor);
     }
+    const auto is_new = [this](const Cursor* cursor) {
+      return !history_->has_partition(cursor->group);
+    };
+    if (std::ranges::count_if(queued_cursors_, is_new) > std::ssize(queued_cursors_) / 2)
+      pacer_ = QueryPacer::create_for_scan(queued_cursors_.size());
     submit_queued_queries();
     advance_operation();
   }
@@ -246,7 +254,9 @@ class FetchOperation final : public FetchWaits::Listener,
 
   // Returns false if the backlogs before that of cursor will probably fill the response.
   bool claim_backlog_query(const Cursor& cursor, std::int64_t record_count) {
-    if (backlog_query_count_ >= kMinBacklogQueryCount && backlog_size_ >= max_size_) return false;
+    if (backlog_query_count_ >=
+        (backlog_size_ < max_size_ ? kMaxBacklogQueryCount : kMinBacklogQueryCount))
+      return false;
     ++backlog_query_count_;
     backlog_size_ +=
         history_->estimate_read_size(cursor.group.topic, record_count, cursor.remaining_size)
@@ -260,15 +270,17 @@ class FetchOperation final : public FetchWaits::Listener,
     submit_fetch(cursor, Step::kQuery, 0);
   }
 
+  std::size_t count_submitted_queries() const { return query_count_ - queued_cursors_.size(); }
+
   void submit_queued_queries() {
-    burst_time_ = loop_.get_monotonic_time();
-    for (std::size_t count = 0; count < kMaxBurstSize && !queued_cursors_.empty(); ++count)
+    std::size_t count = pacer_.start_burst(count_submitted_queries(), loop_.get_monotonic_time());
+    for (; count > 0 && !queued_cursors_.empty(); --count)
       submit_fetch(*queued_cursors_.pop_element(), Step::kQuery, 0);
   }
 
   void schedule_queued_queries() {
-    const Duration delay = get_burst_delay(query_count_ - queued_cursors_.size(),
-                                           loop_.get_monotonic_time() - burst_time_);
+    const Duration delay =
+        pacer_.get_burst_delay(count_submitted_queries(), loop_.get_monotonic_time());
     call_->start_timer(delay, [self = shared_from_this()] {
       self->submit_queued_queries();
       self->advance_operation();
@@ -412,7 +424,7 @@ class FetchOperation final : public FetchWaits::Listener,
     if (!std::ranges::is_sorted(readable_cursors_, std::greater{}))
       std::ranges::sort(readable_cursors_, std::greater{});
     call_->set_output_reservation(record_size_ + reserved_size_);
-    while (!readable_cursors_.empty() && std::max(read_count_, burst_read_count_) < kMaxBurstSize) {
+    while (!readable_cursors_.empty() && std::max(read_count_, burst_read_count_) < kMaxReadCount) {
       Cursor& cursor = *readable_cursors_.back();
       const bool is_first = get_index(cursor) < std::min(first_filled_index_, first_read_index_);
       const std::int64_t free_size = max_size_ - (is_first ? 0 : record_size_ + reserved_size_);
@@ -505,14 +517,14 @@ class FetchOperation final : public FetchWaits::Listener,
     if (!queued_cursors_.empty()) return schedule_queued_queries();
     const MonotonicTime now = loop_.get_monotonic_time();
     const Duration age = now - start_time_;
-    const Duration query_delay = burst_time_ + query_timeout_ - now;
+    const Duration query_delay = pacer_.get_burst_time() + query_timeout_ - now;
     const Duration max_wait = std::chrono::milliseconds(max_wait_ms_);
     report_fenced_cursors(age >= max_wait);
     // Request order decides which partitions are read, so reads wait for all offsets.
     if (!readable_cursors_.empty() && query_count_ > 0 && query_delay > 0s)
       return schedule_advance_after(query_delay);
     start_reads();
-    if (!readable_cursors_.empty() && burst_read_count_ == kMaxBurstSize)
+    if (!readable_cursors_.empty() && burst_read_count_ == kMaxReadCount)
       return schedule_read_burst();
     if (read_count_ > 0) return;
     if (!readable_cursors_.empty() && record_size_ == 0) return wait_for_budget();
@@ -595,8 +607,6 @@ class FetchOperation final : public FetchWaits::Listener,
   const Duration query_timeout_ = history_->take_query_timeout();
   const std::uint64_t wait_token_;
   const MonotonicTime start_time_ = loop_.get_monotonic_time();
-  // When the latest burst of queries was submitted.
-  MonotonicTime burst_time_;
   const std::uint32_t max_wait_ms_;
   const partition::Isolation isolation_;
   const std::int64_t min_size_;
@@ -606,6 +616,7 @@ class FetchOperation final : public FetchWaits::Listener,
   std::vector<Cursor> cursors_;
   // Cursors whose queries wait for a later burst, in request order. query_count_ includes them.
   RingQueue<Cursor*> queued_cursors_;
+  QueryPacer pacer_ = QueryPacer::create_for_changes();
   // Cursors with no request in progress, which have unread records or are at the end of the log.
   std::vector<Cursor*> readable_cursors_;
   std::vector<Cursor*> idle_cursors_;

@@ -6,7 +6,7 @@
 #include "kafka/handlers/change_log.h"
 #include "kafka/handlers/handlers.h"
 #include "kafka/handlers/partition_reply.h"
-#include "kafka/handlers/query_burst.h"
+#include "kafka/handlers/query_pacer.h"
 
 namespace vrlog::kafka {
 namespace {
@@ -174,13 +174,12 @@ class QueryQueue : public std::enable_shared_from_this<QueryQueue> {
   // Starts a query, and calls on_done when it is answered.
   using QueryStarter = Function<void(Task on_done)>;
 
-  explicit QueryQueue(CallPointer call) : call_(std::move(call)) {}
-
-  void add_query(QueryStarter start_query) { queries_.push_element(std::move(start_query)); }
+  QueryQueue(CallPointer call, RingQueue<QueryStarter> queries)
+      : call_(std::move(call)), queries_(std::move(queries)) {}
 
   void start_burst() {
-    burst_time_ = call_->context.get_coarse_time();
-    for (std::size_t count = 0; count < kMaxBurstSize && !queries_.empty(); ++count) {
+    std::size_t count = pacer_.start_burst(unanswered_count_, call_->context.get_coarse_time());
+    for (; count > 0 && !queries_.empty(); --count) {
       ++unanswered_count_;
       queries_.pop_element()([self = shared_from_this()] {
         --self->unanswered_count_;
@@ -193,15 +192,14 @@ class QueryQueue : public std::enable_shared_from_this<QueryQueue> {
  private:
   void schedule_burst() {
     if (queries_.empty()) return;
-    call_->start_timer(
-        get_burst_delay(unanswered_count_, call_->context.get_coarse_time() - burst_time_),
-        [self = shared_from_this()] { self->start_burst(); });
+    call_->start_timer(pacer_.get_burst_delay(unanswered_count_, call_->context.get_coarse_time()),
+                       [self = shared_from_this()] { self->start_burst(); });
   }
 
   const CallPointer call_;
   RingQueue<QueryStarter> queries_;
   std::size_t unanswered_count_ = 0;
-  MonotonicTime burst_time_;
+  QueryPacer pacer_ = QueryPacer::create_for_scan(queries_.size());
 };
 
 // Sends one query to each partition of request, and answers when all have replied.
@@ -210,7 +208,7 @@ void query_partitions(const CallPointer& call, const Request& request,
                       Right right = Right::kDescribe) {
   call->is_repeatable = true;
   const auto response = std::make_shared<PartialResponse<Request>>(call);
-  const auto queue = std::make_shared<QueryQueue>(call);
+  RingQueue<QueryQueue::QueryStarter> queries;
   // Callbacks refer to the elements, so the vectors must not grow.
   response->message.topics.reserve(request.topics.size());
   // A repeated partition is ambiguous, and must not multiply the work.
@@ -247,8 +245,8 @@ void query_partitions(const CallPointer& call, const Request& request,
           response->finish_part();
         };
       }
-      queue->add_query([call, group = access.get_group(query.index), query, &result,
-                        on_done = std::move(on_done)](Task notify_queue) mutable {
+      queries.push_element([call, group = access.get_group(query.index), query, &result,
+                            on_done = std::move(on_done)](Task notify_queue) mutable {
         run_query(call, group, query, result,
                   [notify_queue = std::move(notify_queue), on_done = std::move(on_done)]() mutable {
                     notify_queue();
@@ -257,7 +255,7 @@ void query_partitions(const CallPointer& call, const Request& request,
       });
     }
   }
-  queue->start_burst();
+  std::make_shared<QueryQueue>(call, std::move(queries))->start_burst();
   response->finish_part();
 }
 

@@ -78,6 +78,26 @@ TEST_F(WideFetch, SpreadsOffsetLookupsOverIterations) {
   EXPECT_LE(measure_largest_burst(), 256);
 }
 
+TEST_F(WideFetch, FirstFetchFollowsThePaceOfItsPrimaries) {
+  for (std::int32_t index = 0; index < kWidePartitionCount; ++index)
+    router.reply_delays[get_partition(index)] = 8ms;
+  request.max_wait_ms = 0;
+  fetch_records();
+  EXPECT_LE(measure_largest_burst(7ms), 64);
+}
+
+TEST_F(WideFetch, ChangedPartitionsAreNotLimitedByTheRoundTrip) {
+  fetch_records();
+  append_to_each_partition(10);
+  world.run_for(1s);
+  for (std::int32_t index = 0; index < kWidePartitionCount; ++index)
+    router.reply_delays[get_partition(index)] = 8ms;
+  router.submission_times.clear();
+  consumer.send_request(request);
+  world.run_for(15ms);
+  EXPECT_GE(router.submission_times.size(), kWidePartitionCount);
+}
+
 TEST_F(WideFetch, WaitsOfIdlePartitionsExpireAtDifferentTimes) {
   fetch_records();
   router.submission_times.clear();
