@@ -1,5 +1,7 @@
 #include "partition/partition_state.h"
 
+#include <absl/numeric/int128.h>
+
 #include <numeric>
 
 #include "format/features.h"
@@ -15,13 +17,25 @@ auto find_start_of(const std::vector<Start>& starts, Offset offset) {
                                             &Start::start_offset));
 }
 
-void merge_smallest_spans(std::vector<RetentionSpan>& spans) {
-  const auto get_pair_size = [&](std::size_t index) {
-    return spans[index].size + spans[index + 1].size;
+// A merged span expires with its last record, and compaction can keep its size small for ever. So
+// the cost of a pair is its share of the size plus its share of the time. These add up to at most
+// 4, which limits both shares of the chosen pair to 1.6%.
+void merge_cheapest_spans(std::vector<RetentionSpan>& spans, FormatVersion version) {
+  const auto get_duration = [&](std::size_t first, std::size_t last) {
+    return absl::uint128(
+        std::max<std::int64_t>(spans[last].last_time - spans[first].first_time, 0));
+  };
+  const absl::uint128 total_duration = get_duration(0, spans.size() - 1) + 1;
+  std::uint64_t total_size = 1;
+  for (const RetentionSpan& span : spans) total_size += span.size;
+  const auto get_pair_cost = [&](std::size_t index) -> absl::uint128 {
+    const std::uint64_t size = spans[index].size + spans[index + 1].size;
+    if (version < kSpanDurationVersion) return size;
+    return (size * total_duration) + (get_duration(index, index + 1) * total_size);
   };
   std::size_t best_index = 0;
   for (std::size_t index = 1; index + 1 < spans.size(); ++index) {
-    if (get_pair_size(index) < get_pair_size(best_index)) best_index = index;
+    if (get_pair_cost(index) < get_pair_cost(best_index)) best_index = index;
   }
   const RetentionSpan& first = spans[best_index];
   RetentionSpan& second = spans[best_index + 1];
@@ -108,6 +122,7 @@ void PartitionState::start_epoch(LeaderEpoch epoch) {
 }
 
 void PartitionState::select_format(FormatVersion version) {
+  format_version = version;
   log.origins.select_format(version);
   producers.select_format(version);
   if (version < kTransactionVersion) log.transactions = {};
@@ -125,7 +140,7 @@ void PartitionState::select_format(FormatVersion version) {
 Result<> PartitionState::apply_command(const AppendCommand& command) {
   log.log_time = command.log_time;
   if (command.starts_segment || log.spans.empty()) {
-    if (log.spans.size() >= kMaxSpanCount) merge_smallest_spans(log.spans);
+    if (log.spans.size() >= kMaxSpanCount) merge_cheapest_spans(log.spans, format_version);
     log.spans.push_back({.end_offset = log.end_offset, .first_time = log.log_time});
   }
   RetentionSpan& span = log.spans.back();

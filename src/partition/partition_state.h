@@ -29,9 +29,11 @@ struct RetentionSpan {
   }
 };
 
-// Beyond this count the smallest neighbours merge, so the snapshot does not grow with retention.
+// Beyond this count two neighbours merge, so the snapshot does not grow with retention.
 // Changing it changes the replicated state, and needs a new format version.
 inline constexpr std::size_t kMaxSpanCount = 256;
+// From this version, the choice of those neighbours considers their duration besides their size.
+inline constexpr FormatVersion kSpanDurationVersion{9};
 
 // Beyond this count a new deletion replaces the previous one, which is thus delayed further.
 inline constexpr std::size_t kMaxDelayedDeletionCount = 32;
@@ -125,6 +127,8 @@ struct LogState {
 struct PartitionState {
   LogState log;
   ProducerTable producers;
+  // select_format precedes each command, so no snapshot has it.
+  FormatVersion format_version;
 
   void start_epoch() { start_epoch(log.get_leader_epoch() + 1); }
   void start_epoch(LeaderEpoch epoch);

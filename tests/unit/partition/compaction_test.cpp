@@ -1,5 +1,4 @@
 // What compaction keeps and removes, and how it meets retention, retries and crashes.
-#include "../../scenarios/known_bug.h"
 #include "compaction_fixture.h"
 #include "partition/partition_state.h"
 #include "storage/segment/range_file.h"
@@ -237,6 +236,7 @@ TEST_F(CompactionTest, CountsOnlyTheRemainingBytesTowardRetention) {
 }
 
 // Each pass starts a span. The keys repeat so that only the second span is empty at each merge.
+// Bug 2203.
 TEST_F(CompactionTest, ExpiresAnOldKeyAfterManyPasses) {
   primary.set_config({.retention_ms = 400'000, .compaction = make_policy()});
   append_texts({"old=1"});
@@ -245,7 +245,7 @@ TEST_F(CompactionTest, ExpiresAnOldKeyAfterManyPasses) {
     primary.run_tick(0s);
     append_texts({fmt::format("key{}={:0300}", index % (kMaxSpanCount - 2), index)});
   }
-  expect_known_bug(2203, [&] { EXPECT_NE(read_log().at(0), "0:old=1"); });
+  EXPECT_NE(read_log().at(0), "0:old=1");
 }
 
 TEST_F(CompactionTest, FindsRecordsByTime) {

@@ -155,6 +155,26 @@ TEST_F(Retention, FreesFullDiskWithoutCheckpoint) {
   EXPECT_EQ(primary.read_stored_batches(), primary.get_committed_batches(Offset{72}));
 }
 
+// Returns the first span after a record each second, of which the first 1,000 are compacted away.
+RetentionSpan merge_many_spans(FormatVersion version) {
+  PartitionState state;
+  state.select_format(version);
+  for (std::int64_t index = 0; index < 2000; ++index) {
+    const AppendCommand command{.log_time = LogTime{index * 1000}, .starts_segment = true};
+    EXPECT_TRUE(state.apply_command(command));
+    state.log.spans.back().size = index < 1000 ? 0 : 100;
+  }
+  return state.log.spans.front();
+}
+
+// Bug 2203.
+TEST(RetentionSpans, CoverASmallShareOfTheTime) {
+  const FormatVersion version = kSpanDurationVersion;
+  EXPECT_LE(merge_many_spans(version).last_time, LogTime{2'000'000 / 60});
+  // Release 1.6.0 derives this state from the same entries.
+  EXPECT_GE(merge_many_spans(version - 1).last_time, LogTime{999'000});
+}
+
 TEST_F(Retention, SnapshotSizeIsIndependentOfSegmentCount) {
   primary.set_config({.segment_bytes = 1});
   primary.append_batches(kMaxSpanCount);
