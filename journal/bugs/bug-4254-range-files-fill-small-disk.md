@@ -8,5 +8,5 @@
      Ordinary appends then filled that disk. Seed 628 showed it once the first cause was fixed.
 - **Fix:** such a member leaves half of the margin above `min_free_space`. Only if its disk has been full while it lacked files may it go on using the reserve:
   the limit rises when the disk recovers, and that step is what had stopped it in 4201. A learner starts no file on a nearly full disk.
-- **Cost:** a member whose disk has not been full waits while the next file would take more than half of that margin. By default, that is with less than about 100 MiB above `min_free_space`.
-- **Tests:** `RangeImport.*`.
+- **Cost:** a member whose disk has not been full waits while the next file would take more than half of that margin. It catches up once space is freed or appends fill the disk. A restart forgets that the disk has been full.
+- **Tests:** `RangeImport.*`. The 1,000 seeds with a compacted topic up to 5,000 pass with `--small-disks`.

@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 
 #include "compaction_cluster.h"
+#include "known_bug.h"
 
 namespace vrlog::control {
 namespace {
@@ -371,6 +372,23 @@ TEST_F(LastCompactedCopy, IsAwaitedByAMemberThatBootsBeforeItsPeers) {
   EXPECT_FALSE(is_in_sync(3));
   cluster.get_node(3).machine.set_disk_hook(nullptr);
   cluster.wait_until([&] { return is_in_sync(3); }, "the repair");
+}
+
+TEST_F(LastCompactedCopy, ThatEveryMemberHasLostDelaysNoRestartBesideAFailedMember) {
+  cluster.call_admin(5, "topic.alter", {{"name", "events"}, {"replicas", 5}, {"force", true}});
+  cluster.move_partition({1, 2, 3, 4, 5});
+  append_table();
+  compact_table();
+  for (const int node : {1, 2, 3, 4, 5})
+    cluster.get_files(node).remove_tree(read_range_files(node).begin()->first);
+  ASSERT_EQ(cluster.call_admin(5, "cluster.verify").at("is_consistent"), false);
+  cluster.run_for(30s);
+  ASSERT_TRUE(is_in_sync(3));
+  cluster.kill_nodes({4});
+  cluster.stop_nodes({3});
+  cluster.start_nodes({3});
+  cluster.run_for(30s);
+  expect_known_bug(4255, [&] { EXPECT_TRUE(is_in_sync(3)); });
 }
 
 // Bug 4203.
