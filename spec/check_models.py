@@ -189,6 +189,9 @@ TRANSACTION_BUGS = dict.fromkeys(["BUG_NO_FENCE", "BUG_ANY_RETRY_IS_PROOF",
                                   "BUG_ABORT_KEEPS_CONNECTION", "BUG_UPDATE_HAS_NO_NUMBER",
                                   "BUG_PIPELINED_HANDSHAKE_IS_PROOF"], "")
 TRANSACTION_BUGS["BUG_STORED_OFFSETS_KEEP_CONNECTION"] = "OFFSETS=1"
+TRANSACTION_BUGS["BUG_LOSS_FENCES_NOBODY"] = "LOSS=1"
+TRANSACTION_BUGS["BUG_LOSS_KEEPS_LAST_COMMIT"] = "LOSS=1"
+TRANSACTION_CONFIGURATIONS = {"transactions": "", "offsets": "OFFSETS=1", "loss": "LOSS=1"}
 
 
 @dataclass(frozen=True)
@@ -252,8 +255,7 @@ def main() -> int:
     checks += list_checks("freshness.pml", FRESHNESS_CONFIGURATIONS, FRESHNESS_BUGS)
     checks += list_checks("wal_copies.pml", WAL_CONFIGURATIONS, WAL_BUGS)
     checks += list_checks("saved_witness.pml", SAVED_WITNESS_CONFIGURATIONS, SAVED_WITNESS_BUGS)
-    checks += list_checks("transactions.pml", {"transactions": "", "offsets": "OFFSETS=1"},
-                          TRANSACTION_BUGS)
+    checks += list_checks("transactions.pml", TRANSACTION_CONFIGURATIONS, TRANSACTION_BUGS)
     if arguments.large:
         checks += list_checks("vsr.pml", LARGE_CONFIGURATIONS, {})
         checks += list_checks("freshness.pml", LARGE_FRESHNESS_CONFIGURATIONS, {})

@@ -13,9 +13,15 @@
  *
  * The node can prove a batch without a refusal, by reading the fence's version before it sends a
  * response that the client awaits: that of the registration, or of a new connection's handshake.
+ *
+ * With LOSS, the coordinator returns once to an earlier state, and an operator confirms the loss.
+ * It then lacks the start or the end of a transaction, while the producer keeps running.
  */
 #define TRANSACTION_COUNT 3
-#define MAX_ABANDON_COUNT 2
+#ifndef LOSS
+#define LOSS 0
+#endif
+#define MAX_ABANDON_COUNT (2 - LOSS)
 #define NONE 255
 #ifndef OFFSETS
 #define OFFSETS 0
@@ -46,6 +52,21 @@ bool is_sent[2 * TRANSACTION_COUNT + 1];
 byte partition_position;
 Fence partition_fence;
 bool has_batch;
+byte backup_position = NONE;
+Fence backup_fence;
+bool has_loss;
+
+#ifdef BUG_LOSS_FENCES_NOBODY
+#define IS_FENCED false
+#else
+#define IS_FENCED has_loss
+#endif
+
+#ifdef BUG_LOSS_KEEPS_LAST_COMMIT
+#define KNOWS_LAST_COMMIT true
+#else
+#define KNOWS_LAST_COMMIT (!IS_FENCED)
+#endif
 
 #ifdef BUG_NO_FENCE
 #define ADMITS(fence, request) true
@@ -82,7 +103,7 @@ inline respond(is_current, result, fence_version) {
 
 inline handle_produce(request, is_current) {
   if
-  :: partition_position % 2 == 0 -> assert(!is_current)
+  :: partition_position % 2 == 0 -> assert(!is_current || has_loss)
   :: partition_position % 2 == 1 && !ADMITS(partition_fence, request) ->
     respond(is_current, refused, partition_fence.version)
   :: else ->
@@ -102,10 +123,14 @@ inline handle_produce(request, is_current) {
 inline handle_at_coordinator(request, is_current) {
   if
   :: request.kind == commit && coordinator_position % 2 == 0 && coordinator_position > 0 &&
-     is_committed[coordinator_position / 2 - 1] -> respond(is_current, accepted, 0)
+     is_committed[coordinator_position / 2 - 1] && KNOWS_LAST_COMMIT ->
+    assert(!is_current || request.transaction == coordinator_position / 2 - 1);
+    respond(is_current, accepted, 0)
   :: else ->
     if
-    :: !ADMITS(coordinator_fence, request) -> respond(is_current, refused, coordinator_fence.version)
+    :: IS_FENCED
+    :: !IS_FENCED && !ADMITS(coordinator_fence, request) ->
+      respond(is_current, refused, coordinator_fence.version)
     :: else ->
       bind_connection(coordinator_fence, request);
       if
@@ -142,7 +167,7 @@ inline deliver_update(position) {
     if
     :: partition_position % 2 == 1 ->
       /* The transaction is decided, and a committed one has its batch. */
-      assert(partition_position < coordinator_position);
+      assert(partition_position < coordinator_position || has_loss);
       assert(!is_committed[partition_position / 2] || has_batch);
       if
       :: !is_committed[partition_position / 2] && ABORT_ENDS_CONNECTION ->
@@ -216,5 +241,18 @@ init {
       :: else
       fi;
       index = 0 }
+  :: atomic { LOSS && backup_position == NONE ->
+      backup_position = coordinator_position;
+      backup_fence.connection = coordinator_fence.connection;
+      backup_fence.version = coordinator_fence.version }
+  :: atomic { backup_position != NONE && !has_loss ->
+      has_loss = true;
+      /* The response to a registration may still wait for the partition. */
+      response = (current.kind == add -> 0 : response);
+      coordinator_position = backup_position;
+      coordinator_fence.connection = backup_fence.connection;
+      coordinator_fence.version = backup_fence.version;
+      /* The abort with the last epoch, or the first update of the next producer ID. */
+      is_sent[2 * TRANSACTION_COUNT] = is_sent[2 * TRANSACTION_COUNT] || IS_FENCED }
   od
 }

@@ -9,10 +9,11 @@
 - **Tests:** `RestoredCoordinator.*`.
 - **Cost:** No format changes. The first transaction of an ID after a change of primary takes one more replicated round, and its first InitProducerId skips up to 32 epochs.
   A partition no longer reads a transactional epoch as the age of its producer ID, which would have delayed such producers by 30 s after a topic's recreation.
-- **Remains:** The commit of the transaction that was open at the failure can be acknowledged although the loss has removed that transaction. The design says what would end that, and
-  `RestoredCoordinator.CommitOfALostTransactionIsRefusedOrVisible` is its expected failure.
-- **A second independent test** found two more cases, which 1.6.0 has too. Neither has a test of its own.
-  - The backup has a transaction open that was later aborted. The restored record is open, so the same producer's next transaction continues that number and commits the aborted records.
-    A primary that knew of the loss could fence every ID, which needs a stored leader epoch.
-  - If the producer ID changes after the restore, no later update reaches the old ID's row, and the lost transaction blocks readers until an operator aborts it.
-    An opening update could abort the other producer IDs of its transactional ID.
+- **What that left:** The commit of the transaction that was open at the failure was acknowledged although the loss had removed it. A second independent test found two more cases, which 1.6.0 has too.
+  - The backup has a transaction open that was later aborted. The same producer's next transaction continued that number, and committed the aborted records.
+  - The producer ID changes after the restore. No later update reached the old ID's row, and the lost transaction blocked readers.
+- **Fix at format 9:** The coordinator resumes in a far later view, and applying its first entry there fences every ID. A participant ends the open transactions of a new producer ID's predecessors.
+- **Tests of that:** `RestoredCoordinator.*`, `test_restored_coordinators.py`, and `LOSS` in `spec/transactions.pml`.
+- **Its cost:** Every transactional producer of a restored coordinator must restart, also one that has lost nothing. The retry of a commit that the backup has gets `PRODUCER_FENCED`, although it stays committed.
+  The first update for a producer ID scans the participant's producers.
+- **Remains:** Below format 9, and for a backup from before the finalize, the three cases. At format 9, a lost transaction in a partition that its ID never uses again blocks readers until an operator aborts it.

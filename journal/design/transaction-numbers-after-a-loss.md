@@ -29,7 +29,22 @@ A changed number is sent only after its entry is applied. A successor of 1.6.0 t
 Epochs have 15 bits, so they cannot follow a clock. The first InitProducerId of an ID at each primary skips 1 to 32, by the time. If the lost history has still reached a higher
 epoch, one start fails. If it has reached the same one, the numbers keep the transactions apart, and the first batch fails for its sequence.
 
-## What remains
+## The marker of a loss, in format 9
 
-An EndTxn that commits a lost transaction has the same bytes as the retry of the last commit that the coordinator remembers, and succeeds. The lost transaction is aborted later.
-Refusing it needs a stored marker of the confirmed loss, in a new format: every record before that marker would then be fenced, and lose its `committed_producers`.
+An EndTxn that commits a lost transaction has the same bytes as the retry of the last commit that the coordinator remembers. No number tells them apart, so the coordinator must know of the loss.
+
+| Option | Result |
+|---|---|
+| The first primary after the loss fences every ID, with no format | A failover before its entries commit forgets the loss, and a successor cannot tell whether they did. |
+| The count of losses in the high bits of the transaction number | The clock takes 62 of the 64 bits, and it would give an old field a second meaning. |
+| The view divided by a million as a count of losses | A wrong guess: each membership epoch starts at view 0, and a member with an older backup would choose a count that an intact one has reached. |
+| The view in each record | An idle ID would be fenced after many ordinary view changes, and each record would have to be stamped at the finalize. |
+| The view of the last entry in the state, compared when an entry is applied | Kept. Data partitions skip views after a loss already, and every member stores a view before it votes. The fence precedes every request, and needs no further entry. |
+
+More than 1,000 view changes without one committed entry, above view 10,000, would also fence the producers. That costs their restart, and no record.
+
+The fence ends the producer ID, because the lost history can have any epoch. A lost transaction would then never get an update, so a participant ends a predecessor's open transaction at the
+first update of a new producer ID. It compares the numbers, which continue across producer IDs, so a late update ends no successor. Updates now list the commits of all producer IDs:
+the marker for an undeleted topic can arrive after the successor's registration. A coordinator of 1.6.0 omits those, so the participant's rule needs format 9 too.
+
+A participant that the ID never uses again keeps its lost transaction. It would have to ask the coordinator, to which a partition has no route.

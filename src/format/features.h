@@ -68,6 +68,9 @@ enum class Feature : std::uint8_t {
   kCompaction = 8,            // CompactCommand, range files, sparse batches, and timestamp limits
   kAutoBalance = 8,           // Assignment::is_pinned, and the automatic RebalanceState
   kFleetRolls = 8,            // FleetRoll, RollStep and NodeReport::load
+
+  kCoordinatorLosses = 9,  // TransactionSnapshot::last_view; a successor ends its predecessors
+  kRightAll = 9,           // Right::kAll and User::has_only_acls
 };
 
 constexpr FormatVersion get_first_version(Feature feature) {

@@ -24,6 +24,11 @@ void confirm_loss(replica::HostedReplica& replica, const ClusterView& view, Wall
     min_view = choose_view_after_loss(
         std::max(*epoch, leader != nullptr ? leader->leader_epoch : LeaderEpoch{}),
         replica.get_protocol().get_format_version(), wall_time);
+  } else if (replica.get_group().topic == kConsumerGroupTopic) {
+    // The skipped views make the coordinator fence its transactional IDs.
+    const vsr::Replica& protocol = replica.get_protocol();
+    min_view = choose_view_after_loss(LeaderEpoch(protocol.get_view().view.value),
+                                      protocol.get_format_version(), wall_time);
   }
   replica.send_event([&](vsr::Replica& protocol, MonotonicTime now) {
     protocol.set_min_view_after_loss(min_view);

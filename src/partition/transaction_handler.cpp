@@ -143,6 +143,7 @@ Status TransactionHandler::execute_update(const TransactionUpdate& update) {
   if (known != nullptr ? update.position <= known->position : is_producer_limit_reached())
     return Status::kOk;
   if (update.position.is_open && context_.is_disk_full()) return Status::kStorageError;
+  if (known == nullptr) end_predecessors(update);
   ProposedProducer& producer = change_producer(update.producer_id);
   if (const std::optional<Decision> decision = producer.find_decision(update)) {
     const bool has_records = std::exchange(producer.first_offset, std::nullopt).has_value();
@@ -159,6 +160,23 @@ Status TransactionHandler::execute_update(const TransactionUpdate& update) {
   producer.advance_position(update);
   unproposed_ids_.insert(update.producer_id);
   return Status::kOk;
+}
+
+void TransactionHandler::end_predecessors(const TransactionUpdate& update) {
+  // A coordinator of release 1.6.0 omits the commits of other producer IDs.
+  if (!has_feature(context_.host.get_format_version(), Feature::kCoordinatorLosses)) return;
+  std::vector<TransactionUpdate> updates;
+  const auto add_updates = [&](const auto& producers) {
+    for (const auto& [producer_id, producer] : producers) {
+      if (auto ending = producer.make_predecessor_update(producer_id, update))
+        updates.push_back(*std::move(ending));
+    }
+  };
+  add_updates(get_table().producers);
+  std::erase_if(updates,
+                [this](const auto& ending) { return proposed_.contains(ending.producer_id); });
+  add_updates(proposed_);
+  for (const TransactionUpdate& ending : updates) execute_update(ending);
 }
 
 std::vector<std::int64_t> TransactionHandler::expire_producers() {

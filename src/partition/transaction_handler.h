@@ -47,6 +47,8 @@ class TransactionHandler {
   // Answers once a majority has confirmed the state on which the refusal rests.
   void refuse_batch(TransactionalAppendRequest request, Responder responder);
   Status execute_update(const TransactionUpdate& update);
+  // See ParticipantState::make_predecessor_update.
+  void end_predecessors(const TransactionUpdate& update);
   // Returns kRetry for a decision that it can only keep in memory.
   Status execute_sealed_update(const TransactionUpdate& update);
   // Returns the producers whose rows expire now, at most once a minute.

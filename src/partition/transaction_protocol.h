@@ -114,6 +114,21 @@ struct ParticipantState {
                                                                              : Decision::kAbort;
   }
 
+  // update is the first for its producer ID. Returns the update that ends producer_id, which has
+  // this state, if that is its predecessor and has a transaction open. No other update does that
+  // after the coordinator has lost the transaction.
+  std::optional<TransactionUpdate> make_predecessor_update(std::int64_t producer_id,
+                                                           const TransactionUpdate& update) const {
+    // A late update of a predecessor has the lower number.
+    if (!position.is_open || position.number >= update.position.number ||
+        transactional_id != update.transactional_id)
+      return std::nullopt;
+    return TransactionUpdate{transactional_id,
+                             producer_id,
+                             {.epoch = INT16_MAX, .number = position.number + 1},
+                             update.committed_numbers};
+  }
+
   // A client commits only once its requests are answered, but can abort at any time.
   void end_transaction(bool may_have_late_request) {
     position = {.epoch = position.epoch, .number = position.number + 1};

@@ -65,7 +65,7 @@ class Coordinator final : public vsr::StateMachine {
         transactions_({clock_, host, router, get_topic_status_, is_partition_sealed_,
                        state_.get_transactions(), changes_, replies_,
                        max_size / kTransactionSizeDivisor}),
-        offset_participant_(state_, changes_, replies_, max_size / kTransactionSizeDivisor) {}
+        offset_participant_(host, state_, changes_, replies_, max_size / kTransactionSizeDivisor) {}
 
   Result<> apply_entry(const format::Entry& entry) override {
     if (has_feature(entry.version, Feature::kMemberSyncState) &&
@@ -74,6 +74,7 @@ class Coordinator final : public vsr::StateMachine {
     if (entry.version >= partition::kTransactionVersion &&
         vsr::get_next_format_version(entry) < partition::kTransactionVersion)
       state_.clear_transactions();
+    state_.record_view(entry);
     if (entry.kind != format::EntryKind::kCommand) return {};
     // Records keep slices of their input, and entry.body may be part of a much larger allocation.
     CoordinatorCommand command =

@@ -109,7 +109,8 @@ Buffer CoordinatorState::encode_snapshot(FormatVersion version, vsr::StateGenera
       encoder.write_value(*row.content);
       encoder.write_value(row.idle_hours);
     });
-    if (has_feature(version, Feature::kTransactions)) transactions_.write_snapshot(encoder, parent);
+    if (has_feature(version, Feature::kTransactions))
+      transactions_.write_snapshot(encoder, version, parent);
     const Result<> result = encoder.get_result();
     CHECK(result, "{}", result.error().message);
   };

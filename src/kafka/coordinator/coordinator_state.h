@@ -35,6 +35,7 @@ class CoordinatorState final : public vsr::FrozenState {
   void apply_change(const MemberSynced& change);
   void apply_change(TransactionChanged change) { transactions_.apply_change(std::move(change)); }
   void apply_change(OffsetProducerChanged change) { transactions_.apply_change(std::move(change)); }
+  void record_view(const format::Entry& entry) { transactions_.record_view(entry); }
   // For a revert below Feature::kTransactions.
   void clear_transactions() { transactions_.clear_state(); }
   // For a revert below Feature::kMemberSyncState.

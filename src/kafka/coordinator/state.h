@@ -6,6 +6,7 @@
 #include <set>
 #include <variant>
 
+#include "format/entry.h"
 #include "format/features.h"
 #include "format/schema.h"
 #include "kafka/coordinator/version.h"
@@ -236,11 +237,14 @@ struct TransactionSnapshot {
   std::uint32_t hour_count = 0;
   std::map<std::string, DatedValue<TransactionRecord>> records;
   std::map<std::int64_t, DatedValue<OffsetProducer>> offset_producers;
+  // That of the last entry.
+  format::EpochView last_view;
 
   static void visit_fields(auto& self, auto& field) {
     field("hour_count", self.hour_count);
     field("records", self.records);
     field("offset_producers", self.offset_producers);
+    field("last_view", self.last_view, Feature::kCoordinatorLosses);
   }
 };
 

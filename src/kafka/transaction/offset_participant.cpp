@@ -81,6 +81,7 @@ KafkaError OffsetParticipant::execute_update(
   // A producer without a row learns of the limit from the refusal of its commit.
   if (update.position <= producer.position || (producer.transactional_id.empty() && is_full()))
     return kNoError;
+  if (producer.transactional_id.empty()) end_predecessors(update, publish_commit);
   if (const std::optional<partition::Decision> decision = producer.find_decision(update)) {
     // The offsets precede the end, so a primary that finds only them publishes them again.
     for (OffsetsCommitted& commit : std::exchange(producer.commits, {})) {
@@ -92,6 +93,22 @@ KafkaError OffsetParticipant::execute_update(
   producer.advance_position(update);
   store_producer(update.producer_id, std::move(producer));
   return kNoError;
+}
+
+void OffsetParticipant::end_predecessors(const partition::TransactionUpdate& update,
+                                         absl::FunctionRef<void(OffsetsCommitted)> publish_commit) {
+  // A coordinator of release 1.6.0 omits the commits of other producer IDs.
+  if (!has_feature(host_.get_format_version(), Feature::kCoordinatorLosses)) return;
+  std::vector<partition::TransactionUpdate> updates;
+  const auto add_update = [&](std::int64_t producer_id, const OffsetProducer& producer) {
+    if (auto ending = producer.make_predecessor_update(producer_id, update))
+      updates.push_back(*std::move(ending));
+  };
+  state_.get_transactions().get_offset_producers().visit_values(add_update);
+  std::erase_if(updates,
+                [this](const auto& ending) { return proposed_.contains(ending.producer_id); });
+  for (const auto& [producer_id, proposed] : proposed_) add_update(producer_id, proposed.producer);
+  for (const partition::TransactionUpdate& ending : updates) execute_update(ending, publish_commit);
 }
 
 std::set<std::int64_t> OffsetParticipant::list_producer_ids(const std::string& group_id) const {

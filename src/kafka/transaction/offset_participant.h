@@ -15,9 +15,14 @@ namespace vrlog::kafka {
 class OffsetParticipant {
  public:
   // Once the producers' rows have max_state_size bytes, it admits no commit and no new producer.
-  OffsetParticipant(const CoordinatorState& state, std::list<CoordinatorChange>& changes,
-                    ReplyQueue& replies, std::size_t max_state_size)
-      : state_(state), changes_(changes), replies_(replies), max_state_size_(max_state_size) {}
+  OffsetParticipant(const vsr::StateMachineHost& host, const CoordinatorState& state,
+                    std::list<CoordinatorChange>& changes, ReplyQueue& replies,
+                    std::size_t max_state_size)
+      : host_(host),
+        state_(state),
+        changes_(changes),
+        replies_(replies),
+        max_state_size_(max_state_size) {}
 
   // max_size limits the encoded offsets of one transaction.
   TransactionResponse admit_commit(const TransactionalCommitQuery& query,
@@ -50,6 +55,9 @@ class OffsetParticipant {
   };
 
   bool is_full() const;
+  // See partition::ParticipantState::make_predecessor_update.
+  void end_predecessors(const partition::TransactionUpdate& update,
+                        absl::FunctionRef<void(OffsetsCommitted)> publish_commit);
   // Includes each producer that has a commit for the group.
   std::set<std::int64_t> list_producer_ids(const std::string& group_id) const;
   // Includes the proposed changes. The result is valid until the next change.
@@ -58,6 +66,7 @@ class OffsetParticipant {
   const OffsetProducer& get_producer(std::int64_t producer_id) const;
   void store_producer(std::int64_t producer_id, OffsetProducer producer);
 
+  const vsr::StateMachineHost& host_;
   const CoordinatorState& state_;
   std::list<CoordinatorChange>& changes_;
   ReplyQueue& replies_;

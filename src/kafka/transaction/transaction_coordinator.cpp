@@ -32,18 +32,12 @@ constexpr int kMaxSkippedEpochCount = 32;
 
 // Ends the open transaction of record, and continues in next_epoch.
 void decide_transaction(TransactionRecord& record, bool is_commit, std::int16_t next_epoch) {
-  record.decisions.push_back({.producer_id = record.producer_id,
-                              .number = record.position.number,
-                              .is_commit = is_commit,
-                              .next_epoch = next_epoch,
-                              .participants = std::exchange(record.participants, {})});
   if (is_commit) {
     std::vector<ProducerIdentity>& producers = record.committed_producers;
     producers.push_back(record.get_producer());
     if (producers.size() > kMaxCommittedProducerCount) producers.erase(producers.begin());
   }
-  record.position = {.epoch = next_epoch, .number = record.position.number + 1};
-  record.elapsed_ms = 0;
+  record.end_transaction(is_commit, next_epoch);
 }
 
 }  // namespace

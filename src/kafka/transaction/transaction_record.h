@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 #include <set>
+#include <utility>
 #include <vector>
 
 #include "base/ids.h"
@@ -70,11 +71,21 @@ struct TransactionRecord {
   partition::TransactionUpdate make_update(const std::string& transactional_id, std::int64_t id,
                                            partition::TransactionPosition target) const {
     partition::TransactionUpdate update{transactional_id, id, target};
+    // The numbers continue across producer IDs, and the update also ends those before id.
     for (const DecidedTransaction& decision : decisions) {
-      if (decision.is_commit && decision.producer_id == id)
-        update.committed_numbers.push_back(decision.number);
+      if (decision.is_commit) update.committed_numbers.push_back(decision.number);
     }
     return update;
+  }
+  // Stores the decision on the open transaction, and continues in next_epoch.
+  void end_transaction(bool is_commit, std::int16_t next_epoch) {
+    decisions.push_back({.producer_id = producer_id,
+                         .number = position.number,
+                         .is_commit = is_commit,
+                         .next_epoch = next_epoch,
+                         .participants = std::exchange(participants, {})});
+    position = {.epoch = next_epoch, .number = position.number + 1};
+    elapsed_ms = 0;
   }
   bool is_idle() const { return !position.is_open && decisions.empty(); }
 

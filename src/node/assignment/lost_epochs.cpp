@@ -16,8 +16,7 @@ View choose_view_after_loss(LeaderEpoch known_epoch, FormatVersion version, Wall
 }
 
 bool has_skipped_epochs(LeaderEpoch epoch, LeaderEpoch later_epoch) {
-  return std::cmp_greater_equal(later_epoch.value, kLostEpochMargin) &&
-         std::cmp_greater(later_epoch - epoch, kLostEpochMargin / 10);
+  return is_distance_of_loss(epoch.value, later_epoch.value);
 }
 
 }  // namespace vrlog::node

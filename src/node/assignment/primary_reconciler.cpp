@@ -198,8 +198,9 @@ void PrimaryReconciler::reconcile_format(FormatVersion version) {
   version = std::max(version, current_version - 1);
   // A primary that skips lost leader epochs does not lead yet, and a later format needs only one
   // entry for that.
-  const bool is_skipping_epochs =
-      !replica_.is_leading() && get_reported_epoch() < replica_.get_min_leader_epoch();
+  const bool is_skipping_epochs = !replica_.is_leading() &&
+                                  replica_.get_machine().find_client_epoch() &&
+                                  get_reported_epoch() < replica_.get_min_leader_epoch();
   if (version == current_version || !(is_skipping_epochs || replica_.can_propose()) ||
       !replica_.get_protocol().is_format_target_shared() ||
       !replica_.get_machine().find_revert_blocker(version).empty()) {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "../partition/manual_host.h"
+#include "base/epoch_clock.h"
 #include "format/decoder.h"
 #include "kafka/coordinator/coordinator.h"
 #include "kafka/coordinator/state.h"
@@ -58,6 +59,9 @@ class LocalRouter : public vsr::RequestRouter {
     replica.start_view();
   }
 
+  // As the confirmation of a loss does. The next failover starts that view.
+  void skip_coordinator_views() { get_replica({kConsumerGroupTopic, 0}).view += kLostEpochMargin; }
+
   void start_leader_epoch(GroupId group, LeaderEpoch epoch) {
     Replica& replica = get_replica(group);
     while (replica.machine->find_client_epoch() < epoch) {
@@ -74,10 +78,16 @@ class LocalRouter : public vsr::RequestRouter {
 
   // Replaces the stored record of transactional_id, and fails over.
   void change_transaction(const std::string& transactional_id, auto change) {
+    change_transactions([&](TransactionSnapshot& snapshot) {
+      change(snapshot.records.at(transactional_id).value);
+    });
+  }
+
+  void change_transactions(auto change) {
     Replica& replica = get_replica({kConsumerGroupTopic, 0});
     auto snapshot = format::decode_value<CoordinatorSnapshot>(
         replica.machine->save_snapshot(format_version), format_version);
-    change(snapshot.value().transactions.records.at(transactional_id).value);
+    change(snapshot.value().transactions);
     CHECK(replica.machine->load_snapshot(format::encode_value(*snapshot, format_version),
                                          format_version));
     fail_over_coordinator();
@@ -105,16 +115,19 @@ class LocalRouter : public vsr::RequestRouter {
     partition::ManualHost host;
     std::unique_ptr<vsr::StateMachine> machine;
     format::Entry head;
+    std::uint32_t view = 0;
 
     void commit_proposals() {
       for (; !host.proposals.empty(); host.proposals.pop_front()) {
         head = make_next_entry(head, host.proposals.front());
+        head.prepared_in.view = View{view};
         CHECK(machine->apply_entry(head));
         host.proposals.front().on_outcome(vsr::Outcome::kCompleted);
       }
     }
 
     void start_view() {
+      ++view;
       host.proposals.push_back({.kind = format::EntryKind::kViewStart,
                                 .on_outcome = [this](vsr::Outcome) { machine->start_leading(); }});
       commit_proposals();

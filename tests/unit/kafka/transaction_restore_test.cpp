@@ -1,5 +1,4 @@
 // Bug 1223: a coordinator resumes from an older record, while its participants are intact.
-#include "../../scenarios/known_bug.h"
 #include "partition/initial_epoch.h"
 #include "transaction_fixture.h"
 
@@ -18,6 +17,17 @@ class RestoredCoordinator : public Transactions {
     world.run_for(300ms);
     router.change_transaction(kTransactionalId,
                               [this](TransactionRecord& record) { record = backup_; });
+  }
+
+  void confirm_restore() {
+    router.skip_coordinator_views();
+    restore_record();
+  }
+
+  // The ID is newer than the backup.
+  void remove_record() {
+    world.run_for(300ms);
+    router.change_transactions([](TransactionSnapshot& snapshot) { snapshot.records.clear(); });
   }
 
   void commit_value(const std::string& value) {
@@ -53,14 +63,118 @@ TEST_F(RestoredCoordinator, NewTransactionsDoNotJoinALostOne) {
   }
 }
 
-TEST_F(RestoredCoordinator, CommitOfALostTransactionIsRefusedOrVisible) {
+TEST_F(RestoredCoordinator, CommitOfALostTransactionIsRefused) {
   commit_value("old");
   back_up_record();
   ASSERT_EQ(producer.write_record(0, "lost"), kNoError);
-  restore_record();
-  const bool is_acknowledged = producer.commit_transaction() == kNoError;
-  const Values values = read_committed(0);
-  expect_known_bug(1223, [&] { EXPECT_EQ(values.back() == "lost", is_acknowledged); });
+  confirm_restore();
+  router.fail_over_coordinator();
+  EXPECT_EQ(producer.commit_transaction(), kProducerFenced);
+  ASSERT_EQ(producer.initialize_producer(), kNoError);
+  commit_value("new");
+  EXPECT_EQ(read_committed(0), (Values{"old", "new"}));
+}
+
+TEST_F(RestoredCoordinator, TransactionWhoseAbortIsLostIsNotContinued) {
+  ASSERT_EQ(producer.write_record(0, "aborted"), kNoError);
+  ASSERT_EQ(producer.commit_offset(100), kNoError);
+  // The participants lack the abort too.
+  back_up_record();
+  confirm_restore();
+  EXPECT_EQ(producer.write_record(0, "later"), kProducerFenced);
+  EXPECT_EQ(producer.commit_transaction(), kProducerFenced);
+  EXPECT_EQ(producer.initialize_producer(/*is_renewal=*/true), kProducerFenced);
+  world.run_for(300ms);
+  EXPECT_EQ(get_stable_offset(0), 2);
+  EXPECT_EQ(read_committed(0), Values{});
+  EXPECT_EQ(fetch_offset().error, kNoError);
+  EXPECT_EQ(fetch_offset().offset, -1);
+}
+
+TEST_F(RestoredCoordinator, StoredCommitStillReachesItsParticipants) {
+  ASSERT_EQ(producer.write_record(0, "committed"), kNoError);
+  router.held_groups = {get_partition(0)};
+  ASSERT_EQ(producer.commit_transaction(), kNoError);
+  back_up_record();
+  router.held_requests.clear();
+  router.held_groups.clear();
+  confirm_restore();
+  EXPECT_EQ(read_committed(0), Values{"committed"});
+}
+
+TEST_F(RestoredCoordinator, OneLossFencesOnce) {
+  back_up_record();
+  confirm_restore();
+  ASSERT_EQ(producer.initialize_producer(), kNoError);
+  ASSERT_EQ(producer.write_record(0, "a"), kNoError);
+  router.fail_over_coordinator();
+  router.set_coordinator_format(partition::kTransactionVersion);
+  router.set_coordinator_format(format::kSupportedVersions.max);
+  router.fail_over_coordinator();
+  EXPECT_EQ(producer.commit_transaction(), kNoError);
+  EXPECT_EQ(read_committed(0), Values{"a"});
+}
+
+// A member of release 1.6.0 must derive the same state.
+TEST_F(RestoredCoordinator, SkippedViewsChangeNothingAtFormat8) {
+  const auto get_digest = [this] {
+    return router.get_machine({kConsumerGroupTopic, 0})
+        .find_incremental_digest(router.format_version);
+  };
+  router.format_version = partition::kTransactionVersion;
+  router.set_coordinator_format(router.format_version);
+  const std::optional<Checksum> digest = get_digest();
+  router.skip_coordinator_views();
+  router.fail_over_coordinator();
+  EXPECT_EQ(get_digest(), digest);
+}
+
+TEST_F(RestoredCoordinator, NewProducerIdAbortsTheLostTransaction) {
+  OtherProducer other(*this, "other");
+  ASSERT_EQ(other.write_record(1, "other"), kNoError);
+  ASSERT_EQ(other.commit_transaction(), kNoError);
+  ASSERT_EQ(producer.write_record(0, "lost"), kNoError);
+  ASSERT_EQ(producer.commit_offset(100), kNoError);
+  const ProduceRequest late_batch = producer.make_batch(0, "late");
+  remove_record();
+  ASSERT_EQ(other.initialize_producer(), kNoError);
+  ASSERT_EQ(other.write_record(0, "other"), kNoError);
+  ASSERT_EQ(producer.initialize_producer(), kNoError);
+  ASSERT_EQ(producer.add_group(), kNoError);
+  commit_value("new");
+  EXPECT_EQ(producer.send_with_retry(late_batch), kInvalidProducerEpoch);
+  ASSERT_EQ(other.commit_transaction(), kNoError);
+  EXPECT_EQ(read_committed(0), (Values{"other", "new"}));
+  EXPECT_EQ(fetch_offset().error, kNoError);
+  EXPECT_EQ(fetch_offset().offset, -1);
+}
+
+TEST_F(RestoredCoordinator, LateUpdateOfAPredecessorEndsNoSuccessor) {
+  router.held_groups = {get_partition(0)};
+  producer.send_request(producer.make_add(0));
+  world.run_for(5ms);
+  router.held_groups.clear();
+  remove_record();
+  ASSERT_EQ(successor.initialize_producer(), kNoError);
+  ASSERT_EQ(successor.write_record(0, "a"), kNoError);
+  router.release_requests();
+  EXPECT_EQ(successor.commit_transaction(), kNoError);
+  EXPECT_EQ(read_committed(0), Values{"a"});
+}
+
+TEST_F(RestoredCoordinator, SuccessorCommitsWhatItsPredecessorHasDecided) {
+  ASSERT_EQ(producer.write_record(0, "old"), kNoError);
+  // No InitProducerId waits for the marker in a deleted topic.
+  router.restorable_topics = {kFirstUserTopic};
+  router.held_groups = {get_partition(0)};
+  ASSERT_EQ(producer.commit_transaction(), kNoError);
+  back_up_record();
+  confirm_restore();
+  ASSERT_EQ(producer.initialize_producer(), kNoError);
+  router.restorable_topics.clear();
+  router.held_groups.clear();
+  commit_value("new");
+  EXPECT_EQ(read_committed(0), (Values{"old", "new"}));
 }
 
 TEST_F(RestoredCoordinator, NewProducerDoesNotGetTheLostEpoch) {
