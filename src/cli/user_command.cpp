@@ -46,11 +46,9 @@ kafka::Grant parse_grant(const Json& grant, const std::string& right) {
                                                          {"group", kGroup},
                                                          {"cluster", kCluster},
                                                          {"transactional_id", kTransactionalId}};
-  const std::map<std::string, kafka::Right> rights{{"describe", kDescribe},
-                                                   {"read", kRead},
-                                                   {"write", kWrite},
-                                                   {"administer", kAdminister},
-                                                   {"create", kCreate}};
+  const std::map<std::string, kafka::Right> rights{
+      {"describe", kDescribe},     {"read", kRead},     {"write", kWrite},
+      {"administer", kAdminister}, {"create", kCreate}, {"all", kAll}};
   return {.kind = kinds.at(grant.at("resource")),
           .pattern = grant.value("resource_name", grant.value("prefix", "")),
           .right = rights.at(right),
@@ -60,8 +58,7 @@ kafka::Grant parse_grant(const Json& grant, const std::string& right) {
 
 // Returns whether grant allows or denies all that other does.
 bool includes_grant(const kafka::Grant& grant, const kafka::Grant& other) {
-  return grant.is_denied == other.is_denied && grant.applies_to(other.kind) &&
-         grant.implies_right(other.right) &&
+  return grant.is_denied == other.is_denied && grant.covers_right(other.right, other.kind) &&
          (grant.is_exact ? other.is_exact && other.pattern == grant.pattern
                          : other.pattern.starts_with(grant.pattern));
 }
@@ -122,7 +119,7 @@ void print_deleted_user(const Json& user) {
 
 Command make_user_command() {
   const Parameter name{"name", make_positional("NAME", "The user.")};
-  Option rights = make_list("RIGHT", "read, write, administer, describe or create.");
+  Option rights = make_list("RIGHT", "read, write, administer, describe, create or all.");
   rights.is_required = true;
   const std::vector<Parameter> grant{
       {"name", make_positional("NAME", "The user, or 'User:*' for every client.")},

@@ -3,6 +3,7 @@
 #include "base/balance_settings.h"
 #include "base/user_names.h"
 #include "control/partition_limits.h"
+#include "control/right_all.h"
 #include "format/encoder.h"
 #include "format/entry_limits.h"
 #include "format/features.h"
@@ -12,6 +13,12 @@ namespace {
 
 std::string find_user_revert_blocker(std::string_view name, const User& user,
                                      FormatVersion version) {
+  if (!has_feature(version, Feature::kRightAll) && !is_expansion_exact(user.grants)) {
+    return fmt::format(
+        "the right all of user {:?} on the cluster, but not on every topic and group; revoke it, "
+        "or extend it to those",
+        name);
+  }
   if (!has_feature(version, Feature::kKafkaAcls)) {
     if (std::ranges::any_of(user.grants, &Grant::is_denied))
       return fmt::format("a denial of user {:?}; revoke it", name);
@@ -20,7 +27,7 @@ std::string find_user_revert_blocker(std::string_view name, const User& user,
   if (!has_feature(version, Feature::kExactGrants) &&
       std::ranges::any_of(user.grants, &Grant::is_exact))
     return fmt::format("a right of user {:?} on an exact name; revoke it", name);
-  for (const Grant& grant : user.grants) {
+  for (const Grant& grant : expand_grants(user.grants)) {
     if (version < get_first_version(grant.resource))
       return fmt::format("a right of user {:?} on transactional IDs; revoke it", name);
     if (version < get_first_version(grant.right))
@@ -32,6 +39,11 @@ std::string find_user_revert_blocker(std::string_view name, const User& user,
 }  // namespace
 
 void clear_newer_fields(MetadataDelta& snapshot, FormatVersion version) {
+  if (!has_feature(version, Feature::kRightAll)) {
+    for (auto& [name, user] : snapshot.users) {
+      if (user) user = User{std::move(user->verifiers), expand_grants(user->grants)};
+    }
+  }
   if (!has_feature(version, Feature::kFleetRolls)) {
     if (snapshot.roll) snapshot.roll->fleet_roll.reset();
     for (NodeInfo& node : snapshot.nodes) node.roll_step.reset();

@@ -7,7 +7,7 @@
 // a field only while ClusterView::can_use_feature allows it.
 namespace vrlog::control {
 
-// Resets the fields that version lacks and whose loss is harmless.
+// Resets the fields that version lacks and whose loss is harmless, and expands Right::kAll.
 void clear_newer_fields(MetadataDelta& snapshot, FormatVersion version);
 
 // Returns the size of value in the version in which it is largest. State keys are longer than the

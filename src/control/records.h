@@ -182,9 +182,11 @@ constexpr FormatVersion get_first_version(ResourceKind kind) {
                                                 : format::kFormat1;
 }
 
-BOOST_DEFINE_FIXED_ENUM_CLASS(Right, std::uint8_t, kRead, kWrite, kAdminister, kDescribe, kCreate)
+BOOST_DEFINE_FIXED_ENUM_CLASS(Right, std::uint8_t, kRead, kWrite, kAdminister, kDescribe, kCreate,
+                              kAll)
 
 constexpr FormatVersion get_first_version(Right right) {
+  if (right == Right::kAll) return get_first_version(Feature::kRightAll);
   return right <= Right::kAdminister ? format::kFormat1 : get_first_version(Feature::kKafkaAcls);
 }
 
@@ -226,10 +228,13 @@ struct Grant {
 struct User {
   std::map<ScramMechanism, ScramVerifier> verifiers;
   std::set<Grant> grants;
+  // Each of grants was added as Kafka's ACLs of its own right, so none is a part of an ACL for ALL.
+  bool has_only_acls = false;
 
   static void visit_fields(auto& self, auto& field) {
     field("verifiers", self.verifiers);
     field("grants", self.grants);
+    field("has_only_acls", self.has_only_acls, Feature::kRightAll);
   }
 };
 

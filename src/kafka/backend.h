@@ -137,6 +137,8 @@ struct UserChange {
   ScramVerifier verifier;
   // Whether kGrant creates a missing user, without a credential.
   bool creates_user = false;
+  // Whether kGrant is certain to be no part of an ACL for ALL.
+  bool is_acl = false;
 };
 
 struct DirectoryUsage {

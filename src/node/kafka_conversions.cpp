@@ -36,7 +36,7 @@ ControlCall make_control_call(const kafka::UserChange& change) {
   using Kind = kafka::UserChange::Kind;
   // In the order of kafka::ResourceKind and kafka::Right.
   constexpr std::array kResourceNames{"topic", "group", "cluster", "transactional_id"};
-  constexpr std::array kRightNames{"describe", "read", "write", "administer", "create"};
+  constexpr std::array kRightNames{"describe", "read", "write", "administer", "create", "all"};
   nlohmann::json arguments{{"name", change.user_name}};
   if (change.kind == Kind::kDeleteVerifier) {
     arguments["mechanism"] = change.mechanism;
@@ -53,6 +53,7 @@ ControlCall make_control_call(const kafka::UserChange& change) {
   arguments["rights"].push_back(kRightNames.at(static_cast<std::size_t>(grant.right)));
   if (grant.is_denied) arguments["deny"] = true;
   if (change.creates_user) arguments["create_user"] = true;
+  if (change.is_acl) arguments["is_acl"] = true;
   return {change.kind == Kind::kGrant ? "user.grant" : "user.revoke", arguments};
 }
 
@@ -112,9 +113,10 @@ kafka::Account to_kafka_account(const control::User& user) {
   // In the order of control::ResourceKind and control::Right.
   constexpr std::array kKinds{kafka::ResourceKind::kTopic, kafka::ResourceKind::kGroup,
                               kafka::ResourceKind::kCluster, kafka::ResourceKind::kTransactionalId};
-  constexpr std::array kRights{kRead, kWrite, kAdminister, kDescribe, kCreate};
+  constexpr std::array kRights{kRead, kWrite, kAdminister, kDescribe, kCreate, kAll};
   kafka::Account account{.sha256 = find_verifier(user, control::ScramMechanism::kSha256),
-                         .sha512 = find_verifier(user, control::ScramMechanism::kSha512)};
+                         .sha512 = find_verifier(user, control::ScramMechanism::kSha512),
+                         .has_only_acls = user.has_only_acls};
   for (const control::Grant& grant : user.grants) {
     account.grants.push_back({kKinds.at(static_cast<std::size_t>(grant.resource)), grant.pattern,
                               kRights.at(static_cast<std::size_t>(grant.right)), grant.is_exact,

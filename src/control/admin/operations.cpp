@@ -72,7 +72,7 @@ constexpr auto kOperations = std::to_array<Operation>({
     {"user.delete_verifier", delete_verifier, kNonIdempotent, "name mechanism"},
     {"user.delete", delete_user, kNonIdempotent, "name"},
     {"user.grant", grant_rights, kIdempotent,
-     "name resource resource_name prefix rights deny create_user"},
+     "name resource resource_name prefix rights deny create_user is_acl"},
     {"user.revoke", revoke_rights, kNonIdempotent,
      "name resource resource_name prefix rights deny"},
     {"user.list", list_users, kRead, ""},

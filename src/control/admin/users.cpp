@@ -5,6 +5,7 @@
 #include "base/topic_name.h"
 #include "base/user_names.h"
 #include "control/admin/handlers.h"
+#include "control/right_all.h"
 #include "control/text.h"
 #include "format/encoder.h"
 #include "format/features.h"
@@ -17,8 +18,8 @@ constexpr std::array<std::string_view, 2> kMechanismNames{"SCRAM-SHA-256", "SCRA
 constexpr std::array<std::size_t, 2> kKeySizes{32, 64};
 constexpr std::array<std::string_view, 4> kResourceNames{"topic", "group", "cluster",
                                                          "transactional_id"};
-constexpr std::array<std::string_view, 5> kRightNames{"read", "write", "administer", "describe",
-                                                      "create"};
+constexpr std::array<std::string_view, 6> kRightNames{"read",     "write",  "administer",
+                                                      "describe", "create", "all"};
 
 constexpr std::size_t kMaxNameLength = 255;
 constexpr std::size_t kMaxUserCount = 10'000;
@@ -156,12 +157,12 @@ Result<> check_new_grant(const ClusterView& view, const std::string& name, const
   if (grant.is_denied && grant.resource == ResourceKind::kCluster && grant.right <= Right::kWrite)
     return refuse_grant("deny it on the topic or group prefix \"\" instead");
   if (grant.resource == ResourceKind::kTransactionalId && grant.right != Right::kWrite &&
-      grant.right != Right::kDescribe)
-    return refuse_grant("a transactional ID has only the rights write and describe");
-  const FormatVersion first_version =
-      std::max(get_first_version(grant.resource), grant.is_denied || name == kWildcardUser
-                                                      ? get_first_version(Feature::kKafkaAcls)
-                                                      : get_first_version(grant.right));
+      grant.right != Right::kDescribe && grant.right != Right::kAll)
+    return refuse_grant("a transactional ID has only the rights write, describe and all");
+  FormatVersion first_version =
+      std::max(get_first_version(grant.resource), get_first_version(grant.right));
+  if (grant.is_denied || name == kWildcardUser)
+    first_version = std::max(first_version, get_first_version(Feature::kKafkaAcls));
   if (!view.can_use_format(first_version)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} needs format version {}; run `vrlog upgrade finalize`",
@@ -245,8 +246,13 @@ Result<Json> grant_rights(ClusterView& view, const Arguments& arguments) {
   User user = get_user(view, name).value_or(User{});
   const std::vector<Grant> grants = TRY(parse_grants(arguments));
   for (const Grant& grant : grants) TRY(check_new_grant(view, name, grant));
+  user.has_only_acls = TRY(arguments.get_value("is_acl", false)) &&
+                       view.can_use_feature(Feature::kRightAll) &&
+                       (user.has_only_acls || user.grants.empty());
   user.grants.insert(grants.begin(), grants.end());
-  if (format::get_encoded_size(user.grants, format::kSupportedVersions.max) > kMaxGrantsSize) {
+  // A revert stores the expansion.
+  if (format::get_encoded_size(expand_grants(user.grants), format::kSupportedVersions.max) >
+      kMaxGrantsSize) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the grants of user {:?} would exceed {} bytes; use shorter prefixes", name,
                       kMaxGrantsSize);

@@ -119,8 +119,7 @@ bool ServerContext::can_list_group(const std::string& user_name, std::string_vie
 bool ServerContext::has_write_grant(const std::string& user_name) {
   return !has_access_control() ||
          std::ranges::any_of(get_user(user_name).grants, [](const Grant& grant) {
-           return !grant.is_denied && grant.applies_to(ResourceKind::kTopic) &&
-                  grant.implies_right(Right::kWrite);
+           return !grant.is_denied && grant.covers_right(Right::kWrite, ResourceKind::kTopic);
          });
 }
 

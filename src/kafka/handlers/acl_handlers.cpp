@@ -18,7 +18,9 @@ constexpr std::size_t kMaxMatchCount = 10'000;
 // rights come first, so no user ever has a right that it lacks both before and after the request.
 class GrantChanges : public std::enable_shared_from_this<GrantChanges> {
  public:
-  explicit GrantChanges(UserChange::Kind kind) : kind_(kind) {}
+  // See UserChange for is_acl.
+  explicit GrantChanges(UserChange::Kind kind, bool is_acl = false)
+      : kind_(kind), is_acl_(is_acl) {}
 
   void add_change(const std::string& user_name, const Grant& grant, Outcome& result) {
     (is_reduction(grant.is_denied) ? reductions_ : extensions_)[{user_name, grant}].push_back(
@@ -64,7 +66,8 @@ class GrantChanges : public std::enable_shared_from_this<GrantChanges> {
       changes.push_back({.kind = kind_,
                          .user_name = key.first,
                          .grant = key.second,
-                         .creates_user = creates_user});
+                         .creates_user = creates_user,
+                         .is_acl = is_acl_});
     }
     apply_user_changes(
         call, operation, std::move(changes),
@@ -97,6 +100,7 @@ class GrantChanges : public std::enable_shared_from_this<GrantChanges> {
   }
 
   UserChange::Kind kind_;
+  bool is_acl_;
   ResultMap reductions_;
   ResultMap extensions_;
   // By principal.
@@ -105,6 +109,7 @@ class GrantChanges : public std::enable_shared_from_this<GrantChanges> {
 
 void load_user(const Backend& backend, const std::string& user_name, AclTable& table) {
   const Account account = backend.find_account(user_name).value_or(Account{});
+  if (account.has_only_acls) table.exact_principals.insert(make_principal(user_name));
   for (const Grant& grant : account.grants) {
     for (const Acl& acl : list_equivalent_acls(user_name, grant)) {
       table.acls.insert(acl);
@@ -145,14 +150,14 @@ Outcome check_description(const Call& call, const AclFilter& filter) {
 }
 
 std::vector<AclFilterResult> match_filters(const std::vector<AclFilter>& filters,
-                                           const std::set<Acl>& acls) {
+                                           const AclTable& table) {
   std::vector<AclFilterResult> results;
   std::size_t match_count = 0;
   for (const AclFilter& filter : filters) {
     results.push_back({check_filter(filter)});
     if (results.back().error != kNoError) continue;
-    for (const Acl& acl : acls) {
-      if (matches_filter(filter, acl)) results.back().acls.push_back({{}, acl});
+    for (const Acl& acl : table.acls) {
+      if (table.has_match(filter, acl)) results.back().acls.push_back({{}, acl});
     }
     match_count += results.back().acls.size();
     if (match_count <= kMaxMatchCount) continue;
@@ -184,14 +189,14 @@ void plan_grants(const Backend& backend, const std::string& user_name,
 }
 
 // Returns the ACLs that the users of requested_acls have already.
-std::set<Acl> load_stored_acls(const Backend& backend, const std::vector<Acl>& requested_acls) {
+AclTable load_stored_acls(const Backend& backend, const std::vector<Acl>& requested_acls) {
   AclTable table;
   std::set<std::string> user_names;
   for (const Acl& acl : requested_acls) {
     const Result<std::string> user_name = parse_acl_user(acl);
     if (user_name && user_names.insert(*user_name).second) load_user(backend, *user_name, table);
   }
-  return std::move(table.acls);
+  return table;
 }
 
 }  // namespace
@@ -204,8 +209,9 @@ void handle_request(const CallPointer& call, const DescribeAclsRequest& request)
     return std::tie(value.resource_type, value.resource_name, value.pattern_type);
   };
   for (const Acl& acl : table.acls) {
-    if (!matches_filter(request, acl) ||
-        (request.operation == kAclAll && !has_all_parts(acl, table.acls)))
+    if (!table.has_match(request, acl) ||
+        (request.operation == kAclAll && acl.operation != kAclAll &&
+         !has_all_parts(acl, table.acls)))
       continue;
     if (response.results.empty() || get_resource(response.results.back()) != get_resource(acl))
       response.results.push_back({acl.resource_type, acl.resource_name, acl.pattern_type});
@@ -221,17 +227,24 @@ void handle_request(const CallPointer& call, const CreateAclsRequest& request) {
       check_user_changes(*call, CreateAclsRequest::kApi.name, request.acls.size());
   response->results.assign(request.acls.size(), refusal);
   if (refusal.error != kNoError) return call->send_response<CreateAclsRequest>(*response);
-  const std::set<Acl> stored_acls = load_stored_acls(call->context.backend, request.acls);
+  const bool has_right_all =
+      has_feature(call->context.backend.get_format_version(), Feature::kRightAll);
+  const AclTable stored = load_stored_acls(call->context.backend, request.acls);
   std::set<Acl> requested_acls;
   for (const Acl& acl : request.acls)
     std::ranges::move(expand_acl(acl), std::inserter(requested_acls, requested_acls.end()));
-  std::set<Acl> allowed_acls = stored_acls;
-  allowed_acls.insert(requested_acls.begin(), requested_acls.end());
-  const auto changes = std::make_shared<GrantChanges>(UserChange::Kind::kGrant);
+  std::set<Acl> allowed_acls = stored.acls;
+  if (has_right_all) {
+    allowed_acls.insert(request.acls.begin(), request.acls.end());
+  } else {
+    allowed_acls.insert(requested_acls.begin(), requested_acls.end());
+  }
+  const auto changes = std::make_shared<GrantChanges>(UserChange::Kind::kGrant, has_right_all);
   for (auto result = response->results.begin(); const Acl& acl : request.acls) {
-    const auto grants = check_denial_overlap(acl, stored_acls, requested_acls).and_then([&] {
-      return select_grants(acl, allowed_acls);
-    });
+    const auto grants =
+        check_denial_overlap(acl, stored, requested_acls, has_right_all).and_then([&] {
+          return select_grants(acl, allowed_acls, has_right_all);
+        });
     if (grants) {
       plan_grants(call->context.backend, get_user_name(acl.principal), *grants, *result, *changes);
     } else {
@@ -252,7 +265,7 @@ void handle_request(const CallPointer& call, const DeleteAclsRequest& request) {
     return call->send_response<DeleteAclsRequest>(*response);
   }
   const AclTable table = load_acls(call->context.backend, request.filters);
-  response->results = match_filters(request.filters, table.acls);
+  response->results = match_filters(request.filters, table);
   refuse_deletions(table, request.filters, response->results);
   const auto changes = std::make_shared<GrantChanges>(UserChange::Kind::kRevoke);
   for (AclFilterResult& result : response->results) {

@@ -88,8 +88,10 @@ void apply_next_change(const std::shared_ptr<ChangeSequence>& sequence,
 // No release before 1.4.0 can store this grant, so an upgrade lets no existing user change users.
 bool has_cluster_describe_grant(const Call& call) {
   const Account account = call.context.backend.find_account(call.user_name).value_or(Account{});
-  const Grant grant{.kind = ResourceKind::kCluster, .right = Right::kDescribe};
-  return std::ranges::count(account.grants, grant) > 0;
+  return std::ranges::any_of(std::array{Right::kDescribe, Right::kAll}, [&](Right right) {
+    return std::ranges::count(account.grants,
+                              Grant{.kind = ResourceKind::kCluster, .right = right}) > 0;
+  });
 }
 
 Outcome check_user_change_rights(const Call& call) {

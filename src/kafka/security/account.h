@@ -22,7 +22,7 @@ struct ScramVerifier {
 
 enum class ResourceKind : std::uint8_t { kTopic, kGroup, kCluster, kTransactionalId };
 
-enum class Right : std::uint8_t { kDescribe, kRead, kWrite, kAdminister, kCreate };
+enum class Right : std::uint8_t { kDescribe, kRead, kWrite, kAdminister, kCreate, kAll };
 
 // One right on every resource of a kind whose name starts with pattern, or equals it.
 struct Grant {
@@ -33,13 +33,19 @@ struct Grant {
   // Denies right instead, whatever other grants allow.
   bool is_denied = false;
 
-  // A right on the cluster, other than kDescribe, also applies to every other resource.
+  // A right on the cluster, other than kDescribe and kAll, also applies to every other resource.
   bool applies_to(ResourceKind other_kind) const {
-    return kind == other_kind || (kind == ResourceKind::kCluster && right != Right::kDescribe);
+    return kind == other_kind ||
+           (kind == ResourceKind::kCluster && right != Right::kDescribe && right != Right::kAll);
   }
 
-  bool implies_right(Right other_right) const {
-    return right == other_right ||
+  // Returns whether it allows, or denies, other_right on the matching resources of other_kind.
+  bool covers_right(Right other_right, ResourceKind other_kind) const {
+    // As in Kafka, ALL on the cluster includes CREATE, which applies to every topic.
+    if (kind == ResourceKind::kCluster && right == Right::kAll && other_right == Right::kCreate)
+      return true;
+    if (!applies_to(other_kind)) return false;
+    return right == other_right || right == Right::kAll ||
            (other_right == Right::kDescribe && right != Right::kCreate && !is_denied) ||
            (other_right == Right::kCreate && right == Right::kAdminister);
   }
@@ -51,14 +57,15 @@ struct Account {
   ScramVerifier sha256;
   ScramVerifier sha512;
   std::vector<Grant> grants;
+  // Otherwise, some of grants can be the parts as which format 8 stores an ACL for ALL.
+  bool has_only_acls = false;
 };
 
 inline bool is_granted(const std::vector<Grant>& grants, Right right, ResourceKind kind,
                        std::string_view resource_name) {
   bool is_allowed = false;
   for (const Grant& grant : grants) {
-    if ((is_allowed && !grant.is_denied) || !grant.applies_to(kind) || !grant.implies_right(right))
-      continue;
+    if ((is_allowed && !grant.is_denied) || !grant.covers_right(right, kind)) continue;
     if (grant.is_exact ? resource_name != grant.pattern : !resource_name.starts_with(grant.pattern))
       continue;
     if (grant.is_denied) return false;

@@ -23,6 +23,7 @@ std::optional<ResourceKind> find_resource_kind(std::int8_t resource_type) {
 
 std::vector<std::int8_t> list_operations(ResourceKind kind, Right right) {
   using Operations = std::vector<std::int8_t>;
+  if (right == Right::kAll) return {kAclAll};
   if (kind == ResourceKind::kTransactionalId) {
     if (right == Right::kWrite) return {kAclWrite};
     return right == Right::kDescribe ? Operations{kAclDescribe} : Operations{};
@@ -74,17 +75,18 @@ bool is_implied(const Acl& acl, const std::set<Acl>& allowed_acls) {
   if (acl.resource_type == kAclCluster)
     return acl.operation == kAclIdempotentWrite || acl.operation == kAclDescribeConfigs;
   return acl.operation == kAclDescribeConfigs && acl.resource_type == kAclTopic &&
-         std::ranges::any_of(std::array{kAclDescribe, kAclRead, kAclWrite}, [&](auto operation) {
-           return allowed_acls.contains(replace_operation(acl, operation));
-         });
+         std::ranges::any_of(std::array{kAclDescribe, kAclRead, kAclWrite, kAclAll},
+                             [&](auto operation) {
+                               return allowed_acls.contains(replace_operation(acl, operation));
+                             });
 }
 
 Result<Grant> select_grant(const std::string& user_name, const Acl& acl,
                            const std::set<Acl>& allowed_acls) {
   std::vector<Acl> missing_acls;
   // kAdminister includes the ACL of kCreate, and kRead on the cluster that of kDescribe.
-  for (const Right right :
-       {Right::kAdminister, Right::kCreate, Right::kDescribe, Right::kRead, Right::kWrite}) {
+  for (const Right right : {Right::kAdminister, Right::kCreate, Right::kDescribe, Right::kRead,
+                            Right::kWrite, Right::kAll}) {
     Grant grant = make_grant(acl, right);
     std::vector<Acl> acls = list_equivalent_acls(user_name, grant);
     if (std::ranges::count(acls, acl) == 0) continue;
@@ -195,11 +197,12 @@ Result<std::string> parse_acl_user(const Acl& acl) {
   return get_user_name(acl.principal);
 }
 
-Result<std::vector<Grant>> select_grants(const Acl& acl, const std::set<Acl>& allowed_acls) {
+Result<std::vector<Grant>> select_grants(const Acl& acl, const std::set<Acl>& allowed_acls,
+                                         bool has_right_all) {
   const std::string user_name = TRY(parse_acl_user(acl));
   std::vector<Grant> grants;
   if (is_implied(acl, allowed_acls)) return grants;
-  for (const Acl& part : expand_acl(acl))
+  for (const Acl& part : has_right_all ? std::vector{acl} : expand_acl(acl))
     grants.push_back(TRY(select_grant(user_name, part, allowed_acls)));
   return grants;
 }
@@ -227,7 +230,8 @@ bool matches_filter(const AclFilter& filter, const Acl& acl) {
       (filter.host && filter.host != acl.host) || !matches_pattern(filter, acl)) {
     return false;
   }
-  if (filter.operation != kAclAll) return matches_code(filter.operation, acl.operation);
+  if (filter.operation != kAclAll || acl.operation == kAclAll)
+    return matches_code(filter.operation, acl.operation);
   return std::ranges::count(expand_acl(get_enclosing_acl(acl)), acl) > 0;
 }
 

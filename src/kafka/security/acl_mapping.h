@@ -24,8 +24,10 @@ std::vector<protocol::Acl> expand_acl(const protocol::Acl& acl);
 Result<std::string> parse_acl_user(const protocol::Acl& acl);
 
 // Returns the grants that provide acl and nothing outside allowed_acls, or kInvalidArgument.
+// Without has_right_all, those of ALL are the grants of its parts.
 Result<std::vector<Grant>> select_grants(const protocol::Acl& acl,
-                                         const std::set<protocol::Acl>& allowed_acls);
+                                         const std::set<protocol::Acl>& allowed_acls,
+                                         bool has_right_all);
 
 // Returns the ACL with the operation ALL whose expansion can have acl.
 protocol::Acl get_enclosing_acl(const protocol::Acl& acl);
@@ -35,7 +37,7 @@ std::vector<protocol::Acl> list_existing_parts(const protocol::Acl& acl,
 // Returns whether all_acls has every part of get_enclosing_acl(acl).
 bool has_all_parts(const protocol::Acl& acl, const std::set<protocol::Acl>& all_acls);
 
-// The operation ALL matches each ACL of its expansion.
+// The operation ALL also matches each ACL of its expansion.
 bool matches_filter(const protocol::AclFilter& filter, const protocol::Acl& acl);
 
 // Returns text such as `READ on topic "events"`.

@@ -5,14 +5,14 @@ namespace {
 
 using namespace protocol;
 
-// vrlog stores ALL as its parts, so some of them may be separate ACLs or the remainder of ALL.
+// Format 8 stores ALL as its parts, so some of them may be separate ACLs or the remainder of ALL.
 // Removing them could withdraw other rights, and keeping them must not look like a success.
 void refuse_incomplete_sets(const AclTable& table, AclFilterResult& result) {
   for (DeletedAcl& deleted : result.acls) {
-    if (has_all_parts(deleted.acl, table.acls)) continue;
+    if (table.is_separate(deleted.acl) || has_all_parts(deleted.acl, table.acls)) continue;
     deleted.error = kInvalidRequest;
     deleted.error_message = fmt::format(
-        "vrlog stores ALL as its operations, of which only {} exist; remove those by name",
+        "ALL may be stored as its operations, of which only {} exist; remove those by name",
         describe_acls(list_existing_parts(deleted.acl, table.acls)));
   }
 }
@@ -71,6 +71,16 @@ std::set<Acl> collect_deleted_acls(const std::vector<AclFilterResult>& results) 
 
 }  // namespace
 
+bool AclTable::is_separate(const Acl& acl) const {
+  return acl.operation == kAclAll || exact_principals.contains(acl.principal) ||
+         (acls.contains(get_enclosing_acl(acl)) && !has_all_parts(acl, acls));
+}
+
+bool AclTable::has_match(const AclFilter& filter, const Acl& acl) const {
+  return matches_filter(filter, acl) &&
+         (filter.operation != kAclAll || acl.operation == kAclAll || !is_separate(acl));
+}
+
 void refuse_deletions(const AclTable& table, const std::vector<AclFilter>& filters,
                       std::vector<AclFilterResult>& results) {
   for (std::size_t index = 0; index < filters.size(); ++index) {
@@ -88,9 +98,10 @@ void refuse_deletions(const AclTable& table, const std::vector<AclFilter>& filte
   }
 }
 
-Result<> check_denial_overlap(const Acl& acl, const std::set<Acl>& stored_acls,
-                              const std::set<Acl>& requested_acls) {
-  if (acl.permission != kAclDeny) return {};
+Result<> check_denial_overlap(const Acl& acl, const AclTable& stored,
+                              const std::set<Acl>& requested_acls, bool has_right_all) {
+  if (acl.permission != kAclDeny || (has_right_all && stored.is_separate(acl))) return {};
+  const std::set<Acl>& stored_acls = stored.acls;
   const bool has_all = has_all_parts(acl, stored_acls);
   if (const std::vector<Acl> parts = list_existing_parts(acl, stored_acls);
       acl.operation == kAclAll && !has_all && !parts.empty()) {

@@ -123,8 +123,12 @@ class FakeBackend : public Backend {
   void change_user(const UserChange& change, Function<bool()> /*is_client_connected*/,
                    Function<void(Result<>)> on_done) override {
     user_changes.push_back(change);
-    std::vector<Grant>& grants = accounts[change.user_name].grants;
-    if (change.kind == UserChange::Kind::kGrant) grants.push_back(change.grant);
+    Account& account = accounts[change.user_name];
+    std::vector<Grant>& grants = account.grants;
+    if (change.kind == UserChange::Kind::kGrant) {
+      account.has_only_acls = change.is_acl && (account.has_only_acls || grants.empty());
+      grants.push_back(change.grant);
+    }
     if (change.kind == UserChange::Kind::kRevoke) std::erase(grants, change.grant);
     ++generation;
     on_done({});

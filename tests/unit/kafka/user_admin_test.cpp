@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "../../scenarios/known_bug.h"
+#include "format/features.h"
 #include "test_administrator.h"
 
 namespace vrlog::kafka {
@@ -49,6 +49,8 @@ class UserAdmin : public testing::Test, public TestBroker {
       count += resource.entries.size();
     return count;
   }
+
+  void finalize_format() { backend.format_version = get_first_version(Feature::kRightAll); }
 
   Grants get_grants() { return {grants.begin(), grants.end()}; }
 
@@ -143,10 +145,58 @@ TEST_F(UserAdmin, DenialOfAllOverlapsNoOtherDenial) {
 
 // Bug 3204.
 TEST_F(UserAdmin, RemovalOfAllKeepsASeparateGrant) {
+  finalize_format();
   EXPECT_EQ(create_acls({make_acl(kAclAll)}), Errors(1));
   EXPECT_EQ(create_acls({make_acl(kAclRead)}), Errors(1));
-  delete_acls(make_filter(kAclAll));
-  expect_known_bug(3204, [&] { EXPECT_EQ(get_grants(), Grants{make_topic_grant(Right::kRead)}); });
+  EXPECT_EQ(count_acls(make_filter(kAclAll)), 1);
+  EXPECT_EQ(delete_acls(make_filter(kAclAll)), Errors(1));
+  EXPECT_EQ(get_grants(), Grants{make_topic_grant(Right::kRead)});
+  EXPECT_EQ(delete_acls(make_filter(kAclAll)), Errors{});
+}
+
+// Bug 3204.
+TEST_F(UserAdmin, RemovalOfOneOperationKeepsAll) {
+  finalize_format();
+  EXPECT_EQ(create_acls({make_acl(kAclAll), make_acl(kAclRead)}), Errors(2));
+  EXPECT_EQ(delete_acls(make_filter(kAclRead)), Errors(1));
+  EXPECT_EQ(get_grants(), Grants{make_topic_grant(Right::kAll)});
+  EXPECT_TRUE(is_granted(grants, Right::kRead, ResourceKind::kTopic, kTopic));
+}
+
+// Bug 3204.
+TEST_F(UserAdmin, RemovalOfDenyAllLiftsNoDenialByName) {
+  finalize_format();
+  std::vector<Acl> denials;
+  for (const auto operation : {kAclRead, kAclWrite, kAclCreate, kAclDelete, kAclAlter,
+                               kAclAlterConfigs, kAclDescribe, kAclAll})
+    denials.emplace_back(make_acl(operation)).permission = kAclDeny;
+  EXPECT_EQ(create_acls(denials), Errors(8));
+  EXPECT_EQ(create_acls({denials.front()}), Errors(1));
+  EXPECT_EQ(delete_acls(make_filter(kAclAll, kAclDeny)), Errors(1));
+  EXPECT_EQ(delete_acls(make_filter(kAclAll, kAclDeny)), Errors{});
+  EXPECT_EQ(count_acls(make_filter(kAclAny, kAclDeny)), 7);
+}
+
+// Bug 3204.
+TEST_F(UserAdmin, RemovesAnAllThatWasAddedBeforeTheFinalize) {
+  EXPECT_EQ(create_acls({make_acl(kAclAll), make_acl(kAclRead, kAclGroup)}), Errors(2));
+  finalize_format();
+  EXPECT_EQ(create_acls({make_acl(kAclAll), make_acl(kAclAll, kAclGroup)}), Errors(2));
+  EXPECT_EQ(delete_acls(make_filter(kAclAll)), Errors(8));
+  EXPECT_EQ(get_grants(), (Grants{{ResourceKind::kGroup, kTopic, Right::kRead, true}}));
+}
+
+TEST_F(UserAdmin, AllOnTheClusterOnlyCreatesTopics) {
+  finalize_format();
+  EXPECT_EQ(create_acls({make_acl(kAclAll, kAclCluster, "kafka-cluster")}), Errors(1));
+  EXPECT_EQ(count_acls(make_filter(kAclAny)), 1);
+  EXPECT_TRUE(is_granted(grants, Right::kAdminister, ResourceKind::kCluster, ""));
+  EXPECT_TRUE(is_granted(grants, Right::kCreate, ResourceKind::kTopic, kTopic));
+  for (const Right right : {Right::kDescribe, Right::kRead, Right::kWrite, Right::kAdminister}) {
+    for (const auto kind :
+         {ResourceKind::kTopic, ResourceKind::kGroup, ResourceKind::kTransactionalId})
+      EXPECT_FALSE(is_granted(grants, right, kind, kTopic));
+  }
 }
 
 // Bug 3205.
