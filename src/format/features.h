@@ -69,6 +69,7 @@ enum class Feature : std::uint8_t {
   kAutoBalance = 8,           // Assignment::is_pinned, and the automatic RebalanceState
   kFleetRolls = 8,            // FleetRoll, RollStep and NodeReport::load
 
+  kSpanDurations = 9,      // Retention spans merge by their duration and size.
   kCoordinatorLosses = 9,  // TransactionSnapshot::last_view; a successor ends its predecessors
   kRightAll = 9,           // Right::kAll and User::has_only_acls
 };

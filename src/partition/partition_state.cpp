@@ -30,7 +30,7 @@ void merge_cheapest_spans(std::vector<RetentionSpan>& spans, FormatVersion versi
   for (const RetentionSpan& span : spans) total_size += span.size;
   const auto get_pair_cost = [&](std::size_t index) -> absl::uint128 {
     const std::uint64_t size = spans[index].size + spans[index + 1].size;
-    if (version < kSpanDurationVersion) return size;
+    if (!has_feature(version, Feature::kSpanDurations)) return size;
     return (size * total_duration) + (get_duration(index, index + 1) * total_size);
   };
   std::size_t best_index = 0;

@@ -32,8 +32,6 @@ struct RetentionSpan {
 // Beyond this count two neighbours merge, so the snapshot does not grow with retention.
 // Changing it changes the replicated state, and needs a new format version.
 inline constexpr std::size_t kMaxSpanCount = 256;
-// From this version, the choice of those neighbours considers their duration besides their size.
-inline constexpr FormatVersion kSpanDurationVersion{9};
 
 // Beyond this count a new deletion replaces the previous one, which is thus delayed further.
 inline constexpr std::size_t kMaxDelayedDeletionCount = 32;

@@ -190,9 +190,6 @@ class Replica {
   // Whether the replica on node, a member or a learner, has told this boot its view.
   bool has_reported_since_boot(NodeId node) const;
   bool has_report_of_fresh_member(NodeId node) const;
-  // Whether this replica has been active for the replica timeout without a frame of the one on
-  // node.
-  bool has_peer_timed_out(NodeId node) const;
   // Since this boot, the host has learned that the group never left the replica's present epoch.
   void confirm_epoch(MonotonicTime now);
   // The nodes whose answers the host needs for confirm_epoch. get_status names them.

@@ -25,11 +25,6 @@ bool Replica::has_report_of_fresh_member(NodeId node) const {
          peer->is_fresh();
 }
 
-bool Replica::has_peer_timed_out(NodeId node) const {
-  const Peer* peer = peers_.find_peer(node);
-  return peer != nullptr && now_ - peer->receive_time > get_replica_timeout();
-}
-
 // Counts the other members that have told this replica their view since it booted.
 std::size_t Replica::count_reported_members() const {
   return peers_.count_stopped_members(membership_) + peers_.count_peers([](const Peer& peer) {

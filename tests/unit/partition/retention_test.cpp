@@ -169,7 +169,7 @@ RetentionSpan merge_many_spans(FormatVersion version) {
 
 // Bug 2203.
 TEST(RetentionSpans, CoverASmallShareOfTheTime) {
-  const FormatVersion version = kSpanDurationVersion;
+  const FormatVersion version = get_first_version(Feature::kSpanDurations);
   EXPECT_LE(merge_many_spans(version).last_time, LogTime{2'000'000 / 60});
   // Release 1.6.0 derives this state from the same entries.
   EXPECT_GE(merge_many_spans(version - 1).last_time, LogTime{999'000});
