@@ -15,3 +15,14 @@ Shares of one node's samples at 150,000 appends/s on two cores (shared machine, 
 | **The same, with the chunks, rows and windows of 16 batches prefetched in stages** | **4.4** |
 
 It needs no memory, and changes no state. Keys that are not evenly spaced take at most twice the comparisons of a binary search.
+
+## Clients on a saturated shard
+
+| Variant | Result (shared machine, one run each) | Kept |
+|---|---|---|
+| A shard's load counts 0.2 or 0.3 more | No gain beyond the noise | No |
+| Moves in proportion to the client part of the load, for every loop | The loads oscillated between 0.3 and 9, and 5,100 to 8,000 connections moved each second | No |
+| **The wait of clients counts only on a loop without idle time; only shards move faster, and only into spare utilization** | At 300,000/s, frontends went from 0.72 to 0.82 busy. On two cores, `capacity` went from 534,000 to 586,000/s, with the producer rows. | Yes |
+| **All unneeded frontends stop together** | At 25,000/s with two shards, 5.5 cores became 4.7 and 5.3 in two runs. | Yes |
+
+It costs more moves: 1,200 to 1,700 a second on three saturated nodes of two cores, against 400. A move delays one connection for one append.

@@ -19,6 +19,8 @@ class ClientSlice {
   std::size_t get_stream_count() const { return stream_count_; }
 
   void add_client_time(Duration duration) { client_time_ += duration; }
+  // Of the running iteration.
+  Duration get_client_time() const { return client_time_; }
 
   // duration includes the times that add_client_time has received since the previous call.
   void finish_iteration(Duration duration) {

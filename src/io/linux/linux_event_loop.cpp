@@ -134,6 +134,7 @@ class EpollEventLoop final : public LinuxEventLoop {
     if (background_jobs_.has_jobs()) run_background_slice();
     const MonotonicTime now = get_monotonic_time();
     const Duration duration = now - std::exchange(busy_start_time_, now);
+    load_.client_time += network_.get_client_time();
     network_.finish_iteration(duration);
     load_.busy_time += duration;
     load_.iteration_durations.record_latency(duration);

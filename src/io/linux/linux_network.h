@@ -53,6 +53,7 @@ class LinuxNetwork final : public Network {
   // Sends the queued output of every peer stream, or of a slice of the client streams. It runs no
   // callback.
   void flush_streams(StreamKind kind);
+  Duration get_client_time() const { return client_slice_.get_client_time(); }
   void finish_iteration(Duration duration) { client_slice_.finish_iteration(duration); }
   bool has_work() const;
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <span>
+#include <utility>
 
 namespace vrlog::node {
 namespace {
@@ -18,6 +19,18 @@ constexpr double kMinLoadDifference = 0.1;
 constexpr double kNewConnectionLoad = 0.01;
 // Clients that wait this long for a read add 1 to the load.
 constexpr std::chrono::duration<double> kWaitTimePerLoad = 2ms;
+// The weight of that wait rises from 0 at a utilization of kSaturatedLoad to 1 at this one.
+constexpr double kFullUtilization = 0.95;
+constexpr double kMaxMoveFraction = 0.5;
+
+double compute_utilization(Duration busy_time, Duration interval) {
+  return busy_time / std::chrono::duration<double>(interval);
+}
+
+void update_averages(std::vector<double>& averages, const std::vector<double>& samples) {
+  std::ranges::transform(averages, samples, averages.begin(),
+                         [](double previous, double current) { return (previous + current) / 2; });
+}
 
 }  // namespace
 
@@ -25,8 +38,15 @@ double compute_load(const io::LoopLoad& previous, const io::LoopLoad& current, D
   const Duration mean_wait_time =
       (current.client_wait_time - previous.client_wait_time) /
       std::max<std::int64_t>(current.client_read_count - previous.client_read_count, 1);
-  return ((current.busy_time - previous.busy_time) / std::chrono::duration<double>(interval)) +
-         (mean_wait_time / kWaitTimePerLoad);
+  const double utilization = compute_utilization(current.busy_time - previous.busy_time, interval);
+  const double wait_weight =
+      std::clamp((utilization - kSaturatedLoad) / (kFullUtilization - kSaturatedLoad), 0.0, 1.0);
+  return utilization + (wait_weight * (mean_wait_time / kWaitTimePerLoad));
+}
+
+double compute_client_load(const io::LoopLoad& previous, const io::LoopLoad& current,
+                           Duration interval) {
+  return compute_utilization(current.client_time - previous.client_time, interval);
 }
 
 std::size_t ClientBalancer::find_least_loaded_index() const {
@@ -62,14 +82,18 @@ std::size_t ClientBalancer::choose_loop() {
   return index;
 }
 
-void ClientBalancer::record_loads(const std::vector<double>& loads) {
-  std::ranges::transform(loads_, loads, loads_.begin(),
-                         [](double previous, double current) { return (previous + current) / 2; });
+void ClientBalancer::record_loads(const std::vector<double>& loads,
+                                  const std::vector<double>& client_loads) {
+  update_averages(loads_, loads);
+  update_averages(client_loads_, client_loads);
   activate_loop_if_saturated();
   underloaded_sample_count_ = can_deactivate_loop() ? underloaded_sample_count_ + 1 : 0;
   if (underloaded_sample_count_ < kDeactivationSampleCount) return;
   underloaded_sample_count_ = 0;
-  --active_count_;
+  while (can_deactivate_loop()) {
+    const double load = std::exchange(loads_[--active_count_], 0);
+    loads_[find_least_loaded_index()] += load;
+  }
 }
 
 void ClientBalancer::add_loop() {
@@ -82,6 +106,20 @@ void ClientBalancer::set_max_active_count(std::size_t max_count) {
   active_count_ = std::min(active_count_, max_active_count_);
 }
 
+// Both fractions are half of what would suffice, because the next sample shows only part of a move.
+double ClientBalancer::compute_move_fraction(std::size_t source_index,
+                                             std::size_t target_index) const {
+  const double equalizing_fraction = (loads_[source_index] - loads_[target_index]) /
+                                     loads_[source_index] / static_cast<double>(2 * active_count_);
+  if (source_index >= shard_count_) return equalizing_fraction;
+  // Clients are a small part of a shard's load, and each delays the replication of all others.
+  const double spare_load =
+      (kSaturatedLoad - loads_[target_index]) / static_cast<double>(2 * shard_count_);
+  const double filling_fraction =
+      spare_load / std::max(client_loads_[source_index], kNewConnectionLoad);
+  return std::max(equalizing_fraction, std::min(filling_fraction, kMaxMoveFraction));
+}
+
 std::vector<ClientBalancer::Move> ClientBalancer::plan_moves() const {
   std::vector<Move> moves;
   const std::size_t target_index = find_least_loaded_index();
@@ -91,9 +129,7 @@ std::vector<ClientBalancer::Move> ClientBalancer::plan_moves() const {
       moves.push_back({index, target_index, 1});
     } else if (loads_[index] >= kSaturatedLoad &&
                difference >= kMinLoadDifference * loads_[index]) {
-      // Half of what would equalize the loads, because the next sample shows only part of a move.
-      moves.push_back({index, target_index,
-                       difference / loads_[index] / static_cast<double>(2 * active_count_)});
+      moves.push_back({index, target_index, compute_move_fraction(index, target_index)});
     }
   }
   return moves;

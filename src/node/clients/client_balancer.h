@@ -9,8 +9,12 @@ namespace vrlog::node {
 
 // Returns the utilization of an event loop between two samples that are interval apart, plus a term
 // for the time that its clients waited. A saturated loop batches more as its work grows, so only
-// that time tells two saturated loops apart.
+// that time tells two saturated loops apart. On any other loop, clients wait only behind bursts,
+// and the term is omitted. See journal/design/busy-nodes.md.
 double compute_load(const io::LoopLoad& previous, const io::LoopLoad& current, Duration interval);
+// Returns the part of that utilization which moving all connections would remove.
+double compute_client_load(const io::LoopLoad& previous, const io::LoopLoad& current,
+                           Duration interval);
 
 // Decides which event loops serve client connections. It uses as few as are not saturated, because
 // each hop between threads costs CPU and latency. Loops are indexed with the shards before the
@@ -26,12 +30,16 @@ class ClientBalancer {
   };
 
   ClientBalancer(std::size_t shard_count, std::size_t loop_count)
-      : shard_count_(shard_count), active_count_(shard_count), loads_(loop_count) {}
+      : shard_count_(shard_count),
+        active_count_(shard_count),
+        loads_(loop_count),
+        client_loads_(shard_count) {}
 
   // Returns the index of the loop for a new connection.
   std::size_t choose_loop();
-  // loads has a result of compute_load for each loop. Call it at a constant interval.
-  void record_loads(const std::vector<double>& loads);
+  // The arguments have a result of compute_load and of compute_client_load for each loop. Call it
+  // at a constant interval.
+  void record_loads(const std::vector<double>& loads, const std::vector<double>& client_loads);
   // Whether every loop is active and saturated.
   bool needs_loop() const { return active_count_ == loads_.size() && is_saturated(); }
   void add_loop();
@@ -50,12 +58,15 @@ class ClientBalancer {
   bool is_saturated() const;
   void activate_loop_if_saturated();
   bool can_deactivate_loop() const;
+  double compute_move_fraction(std::size_t source_index, std::size_t target_index) const;
 
   std::size_t shard_count_;
   std::size_t active_count_;
   std::size_t max_active_count_ = SIZE_MAX;
   // Moving averages, which include an estimate for recently assigned connections.
   std::vector<double> loads_;
+  // Moving averages, for the shards.
+  std::vector<double> client_loads_;
   std::size_t connection_count_ = 0;
   // The consecutive samples in which can_deactivate_loop() was true.
   std::size_t underloaded_sample_count_ = 0;

@@ -65,11 +65,13 @@ void ClientDistributor::sample_loads() {
   const MonotonicTime now = shards_.loop.get_monotonic_time();
   const Duration interval = now - std::exchange(sample_time_, now);
   std::vector<double> loads;
+  std::vector<double> client_loads;
   for (LoopState& state : states_) {
     const io::LoopLoad load = loops_->get_load(loads.size());
+    client_loads.push_back(compute_client_load(state.load, load, interval));
     loads.push_back(compute_load(std::exchange(state.load, load), load, interval));
   }
-  balancer_.record_loads(loads);
+  balancer_.record_loads(loads, client_loads);
   const bool is_overloaded = balancer_.is_overloaded() && states_.size() >= core_count_;
   for (std::size_t index = 0; index < balancer_.get_shard_count(); ++index) {
     shards_.shards[index]->post_task([=, load = loads[index]](Shard& shard) {

@@ -27,7 +27,7 @@ struct BalancedLoops {
 
   void run_samples(int count) {
     for (; count > 0; --count) {
-      balancer.record_loads(get_loads());
+      balancer.record_loads(get_loads(), {client_shares[0] * client_load});
       if (balancer.needs_loop() && client_shares.size() < max_loop_count) {
         balancer.add_loop();
         client_shares.push_back(0);
@@ -67,6 +67,24 @@ TEST(ClientBalancer, AddsOnlyTheLoopsThatTheLoadNeedsAndLaterVacatesThem) {
   EXPECT_THAT(loops.client_shares, ElementsAre(DoubleNear(1, 1e-9), 0, 0, 0));
 }
 
+TEST(ClientBalancer, SaturatedShardLosesItsClientsWithinASecond) {
+  BalancedLoops loops(2);
+  loops.replication_load = 0.9;
+  loops.client_load = 0.4;
+  loops.run_samples(10);
+  EXPECT_LT(loops.client_shares[0], 0.02);
+  EXPECT_LT(loops.get_loads()[1], 0.85);
+}
+
+TEST(ClientBalancer, DeactivatesAllFrontendsOfABurstTogether) {
+  ClientBalancer balancer(1, 8);
+  for (int index = 0; index < 3000; ++index) balancer.choose_loop();
+  ASSERT_EQ(balancer.get_active_count(), 8);
+  for (int index = 0; index < 30; ++index)
+    balancer.record_loads({0.8, 0.08, 0.08, 0.08, 0.08, 0.08, 0.08, 0.08}, {0});
+  EXPECT_EQ(balancer.get_active_count(), 2);
+}
+
 TEST(ClientBalancer, EqualizesOverloadAndFollowsTheCoreCount) {
   BalancedLoops loops(2);
   loops.client_load = 3.6;
@@ -92,6 +110,13 @@ TEST(ClientBalancer, LoadIncludesTheWaitOfClients) {
   const io::LoopLoad previous{1s, 10, 1s};
   EXPECT_DOUBLE_EQ(compute_load(previous, {1050ms, 10, 1s}, 100ms), 0.5);
   EXPECT_DOUBLE_EQ(compute_load(previous, {1100ms, 1010, 2s}, 100ms), 1.5);
+}
+
+TEST(ClientBalancer, LoadOmitsTheWaitOfClientsWhileTheLoopHasIdleTime) {
+  const io::LoopLoad previous{1s, 10, 1s, 1s};
+  const io::LoopLoad current{1065ms, 1010, 2s, 1050ms};
+  EXPECT_DOUBLE_EQ(compute_load(previous, current, 100ms), 0.65);
+  EXPECT_DOUBLE_EQ(compute_client_load(previous, current, 100ms), 0.5);
 }
 
 }  // namespace
