@@ -26,3 +26,11 @@ It needs no memory, and changes no state. Keys that are not evenly spaced take a
 | **All unneeded frontends stop together** | At 25,000/s with two shards, 5.5 cores became 4.7 and 5.3 in two runs. | Yes |
 
 It costs more moves: 1,200 to 1,700 a second on three saturated nodes of two cores, against 400. A move delays one connection for one append.
+
+## Copies of larger WAL writes
+
+A write above 32 KiB waited for an end block. [An earlier trial](single-records.md#the-kept-code) of copies up to the size of the copy area looked only at the clients' latency, and found no gain beyond its spread.
+Timestamps around the WAL show one: at 300,000/s an entry spent 3.2 ms there without the larger copies, and 2.2 ms with them (shared machine, one run each). The p50 went from 7.0 to 5.6 ms.
+
+A node that writes 32 to 128 KiB a round now writes those bytes twice, and encoding the copies takes about 1% of its CPU. Large batches exceed the area, and are written once as before.
+A boot does not know the limit, so 1.6.0 reads these copies after a rollback.

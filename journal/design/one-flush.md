@@ -53,7 +53,7 @@ copy may then be lost, as may all of either, at no cost in bytes. `BUG_COPY_HAS_
 - A power loss needs an operator if, on a majority, it leaves a block that neither copy restores and no old sector in its write. That takes at least two destroyed sectors in one copy, and one or more in the other.
 - A disk that silently drops a ring write, and also damages or drops its copy, goes unnoticed if the node crashes before its next write.
 - After a crash, 1.5.0 reads no copies. The second end block has another salt, so that release distrusts the position, and reports a garbled last write as lost instead of discarding it.
-- A write of up to 32 KiB is written twice ([128 KiB gained nothing](single-records.md#the-kept-code)). One of 4 KiB costs the same bytes as before.
+- A write of up to 32 KiB is written twice ([128 KiB since 1.7.0](busy-nodes.md#copies-of-larger-wal-writes)). One of 4 KiB costs the same bytes as before.
 
 ## Why it is not at 1.5 times the roofline
 

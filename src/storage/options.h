@@ -26,7 +26,7 @@ struct StorageOptions {
   std::uint64_t min_overlapping_write_size = 128 << 10;
   // A write of at most this size is durable after one flush, and is written twice. A larger one is
   // written once, and waits for a second flush. See journal/design/one-flush.md.
-  std::uint64_t max_copied_write_size = 32 << 10;
+  std::uint64_t max_copied_write_size = 128 << 10;
   // From this many groups with applied entries in the WAL, their checkpoints share state writes.
   std::size_t min_batching_group_count = 256;
   // From this many replicas in a shard, checkpoints carry the records of slow partitions. Fewer

@@ -68,6 +68,20 @@ TEST_F(WalCopyTest, RestoresAWriteThatWrapsAroundTheCopyArea) {
   }
 }
 
+TEST(WalCopy, WriteOfMostOfTheCopyAreaTakesOneRoundAndIsRestored) {
+  TestNode node;
+  node.options.storage.wal_size = 4 << 20;
+  node.create_groups(1);
+  node.machine.get_options().disk_latency = {.min = 10ms, .max = 10ms};
+  const MonotonicTime start_time = node.machine.get_monotonic_time();
+  const std::uint64_t position = node.write_entries({0}, 120'000);
+  EXPECT_LT(node.machine.get_monotonic_time() - start_time, 15ms);
+  node.damage_block(kWalPath, position + (25 * io::kBlockSize));
+  node.restart_node();
+  verify_promises(node.directory.shards[0], node.expected, false);
+  EXPECT_THAT(node.get_recovered_ops(0), ElementsAre(1));
+}
+
 TEST(WalCopy, SurvivesTheLossOfAnySectorOfEachCopy) {
   for (std::size_t index = 0; index < kSectorsPerBlock * kSectorsPerBlock; ++index) {
     SCOPED_TRACE(fmt::format("index={}", index));
