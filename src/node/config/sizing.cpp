@@ -16,6 +16,9 @@ namespace {
 
 // The other half of the cores runs the frontends and writes the segments.
 constexpr std::size_t kCoresPerShard = 2;
+// One shard keeps up with the frontends of a smaller node, and a second WAL would only cost CPU
+// time. See journal/design/busy-nodes.md.
+constexpr std::size_t kMinShardedCoreCount = 6;
 constexpr std::size_t kMaxChosenShardCount = 16;
 // Four times a shard's buffers and caches.
 constexpr std::uint64_t kMemoryPerShard = std::uint64_t{2} << 30U;
@@ -70,7 +73,7 @@ MachineResources measure_resources(const NodeOptions& options, bool is_new_node)
 
 std::uint32_t choose_shard_count(const NodeConfig& config, const MachineResources& resources) {
   const NodeOptions& options = config.options;
-  if (should_stay_small(config, resources)) return 1;
+  if (should_stay_small(config, resources) || resources.core_count < kMinShardedCoreCount) return 1;
   const std::uint64_t fixed_size = options.storage.wal_size + options.storage.reserve_file_size;
   const std::uint64_t count = std::min<std::uint64_t>(
       {resources.core_count / kCoresPerShard, resources.memory_size / kMemoryPerShard,

@@ -31,6 +31,9 @@ struct Sizing : testing::Test {
 TEST_F(Sizing, ScarcestResourceLimitsTheShardCount) {
   EXPECT_EQ(choose_shard_count(config, resources), 16);
   EXPECT_EQ(choose_count(&MachineResources::core_count, 8), 4);
+  EXPECT_EQ(choose_count(&MachineResources::core_count, 6), 3);
+  EXPECT_EQ(choose_count(&MachineResources::core_count, 5), 1);
+  EXPECT_EQ(choose_count(&MachineResources::core_count, 4), 1);
   EXPECT_EQ(choose_count(&MachineResources::core_count, 3), 1);
   EXPECT_EQ(choose_count(&MachineResources::core_count, 1), 1);
   EXPECT_EQ(choose_count(&MachineResources::memory_size, 6 * kGibibyte), 3);
