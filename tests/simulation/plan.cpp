@@ -38,7 +38,7 @@ node::NodeOptions generate_node_options(Profile profile, Random& random) {
   options.storage.wal_size = choose_value(random, {256 << 10, 512 << 10});
   options.storage.max_wal_writes_in_flight = choose_value(random, {1, 2, 4});
   options.storage.min_overlapping_write_size = 0;
-  options.storage.max_copied_write_size = choose_value(random, {0, 4 << 10, 32 << 10, 32 << 10});
+  options.storage.max_copied_write_size = choose_value(random, {0, 4 << 10, 32 << 10, 128 << 10});
   if (options.storage.max_wal_writes_in_flight == 2) options.storage.min_batching_group_count = 2;
   if (options.storage.max_wal_writes_in_flight > 1) options.storage.min_carrying_replica_count = 1;
   options.storage.min_available_bytes = 1 << 20;
