@@ -70,12 +70,23 @@ bool SegmentCache::has_write_pressure() const {
          std::clamp(unwritten_.get_item_count() * kMaxSmallBlockSize, quarter, 3 * quarter);
 }
 
-void SegmentCache::schedule_write(WriteTrigger& writer, bool is_due) {
-  if (writer.is_linked() && (writer.is_due || !is_due)) return;
-  writer.unlink();
-  writer.is_due = is_due;
-  (is_due ? due_writers_ : waiting_writers_).push_back(writer);
+void SegmentCache::schedule_write(WriteTrigger& writer, bool is_due, std::size_t unwritten_size) {
+  if (writer.is_linked() && writer.is_due) return;
+  if (is_due) {
+    writer.unlink();
+    writer.is_due = true;
+    due_writers_.push_back(writer);
+  } else {
+    // write_interval reaches all writers in turn, whatever their size.
+    waiting_writers_.add_writer(writer, defers_small_writes_ ? unwritten_size : 0);
+  }
   start_timer();
+}
+
+bool SegmentCache::promote_waiting_writer() {
+  WriteTrigger* writer = waiting_writers_.find_first_writer();
+  if (writer != nullptr) schedule_write(*writer, true);
+  return writer != nullptr;
 }
 
 void SegmentCache::enforce_limits() {
@@ -111,9 +122,7 @@ void SegmentCache::start_timer() {
 void SegmentCache::handle_timer() {
   is_timer_running_ = false;
   const int max_count = defers_small_writes_ ? 0 : kMaxWritersPerInterval;
-  for (int count = 0; count < max_count && !waiting_writers_.empty(); ++count) {
-    schedule_write(waiting_writers_.front(), true);
-  }
+  for (int count = 0; count < max_count && promote_waiting_writer();) ++count;
   start_writes();
   const MonotonicTime min_time = loop_.get_monotonic_time() - options_.tail_lifetime;
   written_.evict_items(options_.tail_cache_size, min_time);
@@ -123,8 +132,7 @@ void SegmentCache::handle_timer() {
 
 void SegmentCache::start_writes() {
   // A backlogged log applies entries again when one of its own writes has completed.
-  while (is_backlogged() && !waiting_writers_.empty()) {
-    schedule_write(waiting_writers_.front(), true);
+  while (is_backlogged() && promote_waiting_writer()) {
   }
   const bool has_pressure = has_write_pressure();
   // A second write compresses while the first waits for the device, which often avoids the
@@ -133,10 +141,9 @@ void SegmentCache::start_writes() {
       unwritten_.get_size() > options_.write_buffer_size / 8 ? 2 : 1;
   const std::size_t max_write_count = has_pressure ? kMaxConcurrentWriteCount : paced_write_count;
   while (Permit permit = write_permits_.acquire_permit(max_write_count)) {
-    auto& writers = due_writers_.empty() && has_pressure ? waiting_writers_ : due_writers_;
-    if (writers.empty()) return;
-    WriteTrigger& writer = writers.front();
-    writers.pop_front();
+    if (due_writers_.empty() && !(has_pressure && promote_waiting_writer())) return;
+    WriteTrigger& writer = due_writers_.front();
+    due_writers_.pop_front();
     writer.callback(std::move(permit));
   }
 }

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <boost/intrusive/list.hpp>
-
 #include <cstdint>
 #include <memory>
 
@@ -10,6 +8,7 @@
 #include "storage/segment/permit_queue.h"
 #include "storage/segment/read_monitor.h"
 #include "storage/segment/read_scheduler.h"
+#include "storage/segment/waiting_writers.h"
 
 namespace vrlog::storage {
 
@@ -69,12 +68,6 @@ struct SegmentStatistics {
   std::uint64_t compaction_removed_bytes = 0;
 };
 
-using AutoUnlinkHook =
-    boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
-
-template <typename Element>
-using IntrusiveList = boost::intrusive::list<Element, boost::intrusive::constant_time_size<false>>;
-
 class MemoryAccount;
 
 // Memory that is charged to at most one MemoryAccount until it is destroyed.
@@ -113,15 +106,6 @@ class MemoryAccount {
   IntrusiveList<CacheItem> items_;
   std::size_t size_ = 0;
   std::size_t item_count_ = 0;
-};
-
-// A callback that runs once for each registration, with the permit for one background write.
-// Destroying it cancels the registration.
-struct WriteTrigger : AutoUnlinkHook {
-  explicit WriteTrigger(Function<void(Permit)> task) : callback(std::move(task)) {}
-
-  Function<void(Permit)> callback;
-  bool is_due = false;
 };
 
 // The memory and open files that the segment logs of one shard share. It must outlive them.
@@ -164,9 +148,9 @@ class SegmentCache {
   bool has_write_pressure() const;
   // Calls the due writers in order, as permits become free. Any other writer becomes due by
   // write_interval or by write pressure.
-  void schedule_write(WriteTrigger& writer, bool is_due);
+  void schedule_write(WriteTrigger& writer, bool is_due, std::size_t unwritten_size = 0);
   // Checkpoints carry unwritten batches, and each write costs the next one a sync. From this call
-  // on, only write pressure starts a write below write_size, for the log that has waited longest.
+  // on, only write pressure starts a write below write_size, in the order of WaitingWriters.
   void defer_small_writes() { defers_small_writes_ = true; }
   bool defers_small_writes() const { return defers_small_writes_; }
   // Evicts blocks and starts writes as the sizes require.
@@ -190,6 +174,8 @@ class SegmentCache {
   void start_timer();
   void handle_timer();
   void start_writes();
+  // Returns false if no writer waits.
+  bool promote_waiting_writer();
 
   io::EventLoop& loop_;
   SegmentOptions options_;
@@ -204,7 +190,7 @@ class SegmentCache {
   MemoryAccount read_ahead_;
   MemoryAccount indexes_;
   IntrusiveList<WriteTrigger> due_writers_;
-  IntrusiveList<WriteTrigger> waiting_writers_;
+  WaitingWriters waiting_writers_{loop_};
   MonotonicTime overload_end_ = MonotonicTime::min();
   MonotonicTime processor_shortage_end_ = MonotonicTime::min();
   PermitPool compression_permits_;

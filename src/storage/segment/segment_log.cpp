@@ -211,6 +211,7 @@ std::optional<CarriedRecords> SegmentLog::carry_batches(OffsetInterval carried, 
     run.batches = batches.slice(0, measure_batches_before(batches, end));
     if (run.batches.size() > kMaxRunSize || is_run_damaged(run)) return std::nullopt;
   }
+  writer_.sync_next_write();
   return CarriedRecords{keeps_runs, std::move(run)};
 }
 

@@ -121,7 +121,7 @@ void SegmentWriter::schedule_write() {
   if (const std::size_t size = tail_.get_unwritten_size(); size > 0 && !is_busy_) {
     due_end_ = std::max(due_end_, table_.get_last_base_offset());
     cache_.schedule_write(trigger_,
-                          size >= cache_.get_options().write_size || written_end_ < due_end_);
+                          size >= cache_.get_options().write_size || written_end_ < due_end_, size);
   }
   cache_.enforce_limits();
 }
@@ -174,7 +174,7 @@ void SegmentWriter::handle_trigger(Permit permit) {
       size < cache_.get_options().write_size / kSmallBlockDivisor && written_end_ >= due_end_ &&
       !cache_.has_write_pressure() &&
       cache_.get_loop().get_monotonic_time() < segment_->next_small_write_time) {
-    return cache_.schedule_write(trigger_, false);
+    return cache_.schedule_write(trigger_, false, size);
   }
   start_job(std::move(permit));
 }
@@ -246,7 +246,8 @@ std::optional<SegmentWriter::Job> SegmentWriter::plan_job(bool is_write_due) {
           .name = table_.get_name(base_offset), .end = {.offset = base_offset}, .opened_at = now});
     }
     if (segment_->name.base_offset == base_offset) {
-      job.should_sync = segment_->unsynced_size + batches.size >= options.sync_size ||
+      job.should_sync = std::exchange(should_sync_next_write_, false) ||
+                        segment_->unsynced_size + batches.size >= options.sync_size ||
                         (sync_waiter != waiters_.end() && sync_waiter->end <= batches.end.offset);
       const std::size_t unwritten_size = tail_.get_unwritten_size();
       if (unwritten_size >= options.write_size && cache_.detect_overload(unwritten_size)) {

@@ -37,6 +37,9 @@ class SegmentWriter {
   void write_batches(Task on_written);
   // Reports once they are durable.
   void sync_batches(Task on_synced);
+  // The next write also syncs. Otherwise the checkpoint after it could carry no batches, and would
+  // write and sync the few that have followed.
+  void sync_next_write() { should_sync_next_write_ = true; }
   // Gives up the batches below offset, which is the base of a segment or the end of the log.
   void discard_below(Offset offset);
   // Gives up the batches from offset on. The next write removes the files of names first.
@@ -141,6 +144,7 @@ class SegmentWriter {
   // A job is in flight, or waits for retry_timer_.
   bool is_busy_ = false;
   bool is_stopped_ = false;
+  bool should_sync_next_write_ = false;
   Lifetime lifetime_;
 };
 

@@ -52,6 +52,23 @@ TEST_F(CarriedRecords, EndOnceTheLogHasEnoughData) {
   EXPECT_EQ(primary.read_stored_batches(), primary.get_committed_batches());
 }
 
+TEST_F(CarriedRecords, ContinueAfterAWriteUnderPressure) {
+  write_runs(2);
+  const storage::SegmentStatistics initial = primary.cache->get_statistics();
+  {
+    storage::CacheItem block(primary.options.write_buffer_size / 2, nullptr);
+    primary.cache->charge_unwritten_block(block);
+    primary.cache->enforce_limits();
+  }
+  world.run_for(1s);
+  write_runs(1);
+  EXPECT_EQ(primary.carried_runs.size(), 1);
+  EXPECT_EQ(primary.cache->get_statistics().write_count, initial.write_count + 1);
+  EXPECT_EQ(primary.cache->get_statistics().sync_count, initial.sync_count + 1);
+  restart_after_power_loss();
+  EXPECT_EQ(primary.read_stored_batches(), primary.get_committed_batches());
+}
+
 TEST_F(CarriedRecords, DamagedRunIsAHoleThatAPeerRepairs) {
   write_runs(3);
   backup.copy_entries_from(primary);

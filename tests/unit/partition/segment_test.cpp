@@ -122,6 +122,27 @@ TEST_F(Segments, CacheStartsOneWriteAtATimeUntilTheBufferFills) {
   EXPECT_EQ(permits.size(), 5);
 }
 
+TEST_F(Segments, WritePressureOrdersWritersBySizeTimesWait) {
+  storage::SegmentCache& cache = *primary.cache;
+  cache.defer_small_writes();
+  std::vector<std::size_t> written_sizes;
+  std::list<storage::WriteTrigger> writers;
+  const auto add_writer = [&](std::size_t size, Duration wait) {
+    writers.emplace_back([&, size](Permit /*permit*/) { written_sizes.push_back(size); });
+    cache.schedule_write(writers.back(), false, size);
+    world.run_for(wait);
+  };
+  add_writer(2000, 40s);
+  add_writer(100, 0s);
+  add_writer(200, 9s);
+  add_writer(100'000, 1s);
+  add_writer(8000, 100ms);
+  storage::CacheItem block(kSmallOptions.write_buffer_size / 2, nullptr);
+  cache.charge_unwritten_block(block);
+  cache.enforce_limits();
+  EXPECT_EQ(written_sizes, (std::vector<std::size_t>{100'000, 2000, 100, 200, 8000}));
+}
+
 TEST_F(Segments, SmallBlocksFillMoreOfTheWriteBuffer) {
   storage::SegmentCache& cache = *primary.cache;
   std::list<storage::CacheItem> blocks;
