@@ -89,6 +89,19 @@ bool SegmentCache::promote_waiting_writer() {
   return writer != nullptr;
 }
 
+void SegmentCache::wait_for_space(SpaceTrigger& trigger) {
+  if (!trigger.is_linked()) space_triggers_.push_back(trigger);
+  start_timer();
+}
+
+bool SegmentCache::run_space_trigger() {
+  if (!can_run_space_trigger()) return false;
+  SpaceTrigger& trigger = space_triggers_.front();
+  space_triggers_.pop_front();
+  trigger.callback();
+  return can_run_space_trigger();
+}
+
 void SegmentCache::enforce_limits() {
   written_.evict_items(options_.tail_cache_size);
   start_writes();
@@ -127,13 +140,13 @@ void SegmentCache::handle_timer() {
   const MonotonicTime min_time = loop_.get_monotonic_time() - options_.tail_lifetime;
   written_.evict_items(options_.tail_cache_size, min_time);
   read_ahead_.evict_items(options_.tail_cache_size, min_time);
-  if (written_.get_size() + read_ahead_.get_size() > 0 || !due_writers_.empty()) start_timer();
+  if (written_.get_size() + read_ahead_.get_size() > 0 || !due_writers_.empty() ||
+      !space_triggers_.empty())
+    start_timer();
 }
 
 void SegmentCache::start_writes() {
-  // A backlogged log applies entries again when one of its own writes has completed.
-  while (is_backlogged() && promote_waiting_writer()) {
-  }
+  if (can_run_space_trigger()) space_job_.start_job();
   const bool has_pressure = has_write_pressure();
   // A second write compresses while the first waits for the device, which often avoids the
   // pressure.
@@ -141,7 +154,9 @@ void SegmentCache::start_writes() {
       unwritten_.get_size() > options_.write_buffer_size / 8 ? 2 : 1;
   const std::size_t max_write_count = has_pressure ? kMaxConcurrentWriteCount : paced_write_count;
   while (Permit permit = write_permits_.acquire_permit(max_write_count)) {
-    if (due_writers_.empty() && !(has_pressure && promote_waiting_writer())) return;
+    // If busy logs keep the buffer full, only a write of its own lets a slow log continue.
+    if (due_writers_.empty() ? has_pressure : is_backlogged()) promote_waiting_writer();
+    if (due_writers_.empty()) return;
     WriteTrigger& writer = due_writers_.front();
     due_writers_.pop_front();
     writer.callback(std::move(permit));

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "base/permit_pool.h"
-#include "io/event_loop.h"
+#include "io/background_job.h"
 #include "storage/segment/permit_queue.h"
 #include "storage/segment/read_monitor.h"
 #include "storage/segment/read_scheduler.h"
@@ -108,6 +108,14 @@ class MemoryAccount {
   std::size_t item_count_ = 0;
 };
 
+// A callback that runs once for each registration, when the write buffer has space again.
+// Destroying it cancels the registration.
+struct SpaceTrigger : AutoUnlinkHook {
+  explicit SpaceTrigger(Task task) : callback(std::move(task)) {}
+
+  Task callback;
+};
+
 // The memory and open files that the segment logs of one shard share. It must outlive them.
 class SegmentCache {
  public:
@@ -153,6 +161,8 @@ class SegmentCache {
   // on, only write pressure starts a write below write_size, in the order of WaitingWriters.
   void defer_small_writes() { defers_small_writes_ = true; }
   bool defers_small_writes() const { return defers_small_writes_; }
+  // Requires is_backlogged. The triggers run in a background job, in the order of these calls.
+  void wait_for_space(SpaceTrigger& trigger);
   // Evicts blocks and starts writes as the sizes require.
   void enforce_limits();
   // Returns the right to keep one file open, or null.
@@ -176,6 +186,9 @@ class SegmentCache {
   void start_writes();
   // Returns false if no writer waits.
   bool promote_waiting_writer();
+  bool can_run_space_trigger() const { return !space_triggers_.empty() && !is_backlogged(); }
+  // Returns whether another one can run.
+  bool run_space_trigger();
 
   io::EventLoop& loop_;
   SegmentOptions options_;
@@ -191,6 +204,8 @@ class SegmentCache {
   MemoryAccount indexes_;
   IntrusiveList<WriteTrigger> due_writers_;
   WaitingWriters waiting_writers_{loop_};
+  IntrusiveList<SpaceTrigger> space_triggers_;
+  io::BackgroundJob space_job_{loop_, [this] { return run_space_trigger(); }};
   MonotonicTime overload_end_ = MonotonicTime::min();
   MonotonicTime processor_shortage_end_ = MonotonicTime::min();
   PermitPool compression_permits_;

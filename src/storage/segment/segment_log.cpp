@@ -124,7 +124,7 @@ std::optional<std::uint64_t> SegmentLog::poll_stored_size() {
 bool SegmentLog::is_backlogged() const {
   if (!cache_.is_backlogged() || tail_.get_unwritten_size() == 0 || is_out_of_space()) return false;
   hit_probe<"segment.backlogged">();
-  has_reported_backlog_ = true;
+  cache_.wait_for_space(space_trigger_);
   return true;
 }
 
@@ -312,7 +312,9 @@ void SegmentLog::handle_job_done(const Result<>& result) {
     trimmer_.deallocate_expired_prefix();
   }
   compressor_.schedule_rewrite();
-  if (std::exchange(has_reported_backlog_, false)) listener_.handle_backlog_change();
+  if (!space_trigger_.is_linked()) return;
+  space_trigger_.unlink();
+  listener_.handle_backlog_change();
 }
 
 }  // namespace vrlog::storage

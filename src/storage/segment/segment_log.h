@@ -108,7 +108,10 @@ class SegmentLog {
   SegmentRepairer repairer_{parts_};
   DamageMarkers damage_markers_{parts_};
   SegmentRecovery recovery_{*this, parts_, retention_, damage_markers_};
-  mutable bool has_reported_backlog_ = false;
+  // Linked from a true result of is_backlogged until the listener is told of a change.
+  mutable SpaceTrigger space_trigger_{[this] {
+    if (!is_closed_) listener_.handle_backlog_change();
+  }};
   bool is_measuring_files_ = false;
   bool is_closed_ = false;
 };

@@ -143,6 +143,57 @@ TEST_F(Segments, WritePressureOrdersWritersBySizeTimesWait) {
   EXPECT_EQ(written_sizes, (std::vector<std::size_t>{100'000, 2000, 100, 200, 8000}));
 }
 
+TEST_F(Segments, BacklogStartsOnlyTheWritesThatEndIt) {
+  storage::SegmentCache& cache = *primary.cache;
+  std::vector<Permit> permits;
+  std::list<storage::WriteTrigger> writers;
+  for (int index = 0; index < 100; ++index) {
+    writers.emplace_back([&](Permit permit) { permits.push_back(std::move(permit)); });
+    cache.schedule_write(writers.back(), false);
+  }
+  cache.defer_small_writes();
+  {
+    storage::CacheItem block(2 * kSmallOptions.write_buffer_size, nullptr);
+    cache.charge_unwritten_block(block);
+    cache.enforce_limits();
+  }
+  EXPECT_EQ(permits.size(), 4);
+  permits.clear();
+  world.run_for(10s);
+  EXPECT_EQ(permits.size(), 0);
+}
+
+TEST_F(Segments, BackloggedLogResumesWithoutAWriteOfItsOwn) {
+  primary.cache->defer_small_writes();
+  primary.append_batches(1);
+  const std::uint64_t expected_write_count = primary.cache->get_statistics().write_count;
+  {
+    storage::CacheItem block(2 * kSmallOptions.write_buffer_size, nullptr);
+    primary.cache->charge_unwritten_block(block);
+    ASSERT_TRUE(primary.partition->is_backlogged());
+  }
+  world.run_for(10s);
+  EXPECT_EQ(primary.host.resume_count, 1);
+  EXPECT_EQ(primary.cache->get_statistics().write_count, expected_write_count);
+}
+
+TEST_F(Segments, BusyLogCannotStarveASlowOneInABacklog) {
+  storage::SegmentCache& cache = *primary.cache;
+  cache.defer_small_writes();
+  int busy_write_count = 0;
+  bool is_slow_log_written = false;
+  storage::WriteTrigger slow([&](Permit /*permit*/) { is_slow_log_written = true; });
+  storage::WriteTrigger busy([&](Permit /*permit*/) {
+    if (!is_slow_log_written && ++busy_write_count < 100) cache.schedule_write(busy, true);
+  });
+  cache.schedule_write(slow, false);
+  cache.schedule_write(busy, true);
+  storage::CacheItem block(2 * kSmallOptions.write_buffer_size, nullptr);
+  cache.charge_unwritten_block(block);
+  cache.enforce_limits();
+  EXPECT_EQ(busy_write_count, 1);
+}
+
 TEST_F(Segments, SmallBlocksFillMoreOfTheWriteBuffer) {
   storage::SegmentCache& cache = *primary.cache;
   std::list<storage::CacheItem> blocks;
