@@ -19,6 +19,11 @@ constexpr std::size_t kMaxPlainBufferSize = 64 << 10;
 // Padding is a small part of a write of this size.
 constexpr std::size_t kMaxDelayedSize = 4 * io::kBlockSize;
 
+// A new huge page can take 6 ms, so small writes neither occupy nor displace a spare one.
+bool is_same_kind(const AlignedBuffer& buffer, std::size_t size) {
+  return (buffer.get_bytes().size() > kMaxPlainBufferSize) == (size > kMaxPlainBufferSize);
+}
+
 }  // namespace
 
 WalWriter::WalWriter(io::EventLoop& loop, OpenWal wal, const StorageOptions& options,
@@ -305,7 +310,7 @@ void WalWriter::write_bytes(const std::shared_ptr<io::File>& file, std::uint64_t
 
 AlignedBuffer WalWriter::take_buffer(std::size_t size) {
   const auto spare = std::ranges::find_if(spare_buffers_, [&](const AlignedBuffer& buffer) {
-    return buffer.get_bytes().size() >= size && !buffer.is_shared();
+    return buffer.get_bytes().size() >= size && is_same_kind(buffer, size) && !buffer.is_shared();
   });
   if (spare == spare_buffers_.end()) {
     return size <= kMaxPlainBufferSize ? AlignedBuffer(std::bit_ceil(size))
@@ -325,9 +330,11 @@ void WalWriter::handle_part_written(WalPosition end) {
     const Duration latency = loop_.get_monotonic_time() - write.start_time;
     statistics_.wal_write_latency.record_latency(latency);
     if (write.has_copy && write.has_entries) overlap_.record_write(write.wait, latency);
-    if (spare_buffers_.size() > options_.max_wal_writes_in_flight) {
-      spare_buffers_.erase(spare_buffers_.begin());
-    }
+    const auto has_its_kind = [&](const AlignedBuffer& spare) {
+      return is_same_kind(spare, write.buffer.get_bytes().size());
+    };
+    if (std::ranges::count_if(spare_buffers_, has_its_kind) > options_.max_wal_writes_in_flight)
+      spare_buffers_.erase(std::ranges::find_if(spare_buffers_, has_its_kind));
     spare_buffers_.push_back(std::move(write.buffer));
   }
   if (queued_size_ > 0) schedule_flush();

@@ -21,6 +21,24 @@ TEST_F(LargeEntryTest, RegularLimitIsThatOfOneWindow) {
   EXPECT_EQ(host->get_store().get_max_entry_size(), format::kMaxRegularEntrySize);
 }
 
+TEST_F(LargeEntryTest, SmallWriteInFlightLeavesTheHugePageToALargeOne) {
+  create_store(64 << 20);
+  std::vector<const std::uint8_t*> large_buffers;
+  machine.set_disk_hook([&](const environment::DiskOperation& operation) {
+    if (operation.path == kWalPath && operation.bytes.size() > 200'000)
+      large_buffers.push_back(operation.bytes.data());
+    return environment::DiskFault::kNone;
+  });
+  write_entries({0}, 200'000);
+  const StorageStatistics& statistics = host->get_store().get_statistics();
+  const std::uint64_t write_count = statistics.wal_write_count;
+  host->append_entry(make_group(0), 20'000);
+  ASSERT_TRUE(world.run_until([&] { return statistics.wal_write_count > write_count; }));
+  write_entries({1}, 200'000);
+  ASSERT_EQ(large_buffers.size(), 2);
+  EXPECT_EQ(large_buffers[0], large_buffers[1]);
+}
+
 TEST_F(LargeEntryTest, UnappliedEntrySurvivesLapOfRing) {
   create_store(96 << 20);
   write_entries({0}, kLargeBodySize);
