@@ -37,7 +37,7 @@ WalPosition ReplicaCatalog::get_pinned_position() const {
 }
 
 std::vector<FileQueue*> ReplicaCatalog::list_file_queues() {
-  std::vector<FileQueue*> queues{&table_growth_, &directory_write_back_.get_file_queue()};
+  std::vector<FileQueue*> queues{&table_growth_};
   for (auto& [group, slot] : slots_) queues.push_back(&slot.files);
   return queues;
 }
@@ -131,7 +131,6 @@ void ReplicaCatalog::write_initial_record(ReplicaSlot& slot) {
   auto activate_replica = [this, &slot, record] {
     slot.live.emplace(record, context_).checkpoints = std::exchange(slot.retained_checkpoints, {});
     live_slots_[slot.group] = &slot;
-    directory_write_back_.add_group(slot.group);
     finish_change(slot);
   };
   auto create_directories = [this, &slot, activate_replica] {

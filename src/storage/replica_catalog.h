@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "storage/directory_write_back.h"
 #include "storage/replica_slot.h"
 
 namespace vrlog::storage {
@@ -51,7 +50,6 @@ class ReplicaCatalog {
   StoreContext& context_;
   Callbacks callbacks_;
   FileQueue table_growth_ = context_.create_file_queue();
-  DirectoryWriteBack directory_write_back_{context_};
   std::map<GroupId, ReplicaSlot> slots_;
   absl::flat_hash_map<GroupId, ReplicaSlot*> live_slots_;
   std::map<GroupId, WalPosition> pinned_positions_;

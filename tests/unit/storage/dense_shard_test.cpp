@@ -1,4 +1,4 @@
-// Shards with many replicas. Bug 1214 is about the size of their record table.
+// Bug 1214: the size of a shard's record table.
 #include "storage/shard_recovery.h"
 #include "test_node.h"
 
@@ -64,26 +64,6 @@ TEST_F(DenseShardTest, TableGrowsOnlyToThePortableSize) {
     host->create_replica(make_group(kMaxPortableSlotCount + index));
   wait_until_idle();
   EXPECT_EQ(read_slot_count(), kMaxPortableSlotCount);
-}
-
-TEST_F(DenseShardTest, SyncsNewDirectoriesOnlyIfTheyAreMany) {
-  std::size_t sync_count = 0;
-  machine.set_disk_hook([&](const environment::DiskOperation& operation) {
-    if (operation.kind == environment::DiskOperationKind::kSyncDirectory &&
-        operation.path.ends_with("/segments"))
-      ++sync_count;
-    return environment::DiskFault::kNone;
-  });
-  for (std::uint32_t index = 2; index < 100; ++index) host->create_replica(make_group(index));
-  world.run_for(10s);
-  EXPECT_EQ(sync_count, 0);
-  for (std::uint32_t index = 100; index < DirectoryWriteBack::kMinGroupCount; ++index)
-    host->create_replica(make_group(index));
-  host->remove_replica(make_group(99));
-  world.run_for(10s);
-  EXPECT_FALSE(host->fatal_error);
-  EXPECT_THAT(sync_count, testing::Ge(DirectoryWriteBack::kMinGroupCount - 1));
-  EXPECT_THAT(sync_count, testing::Le(DirectoryWriteBack::kMinGroupCount));
 }
 
 TEST_F(DenseShardTest, IntactRecordWithAnUnsupportedValueRefusesTheBoot) {
