@@ -9,6 +9,7 @@
 #include <filesystem>
 #include <thread>
 
+#include "io/linux/directory_write_back.h"
 #include "io/linux/file_removal.h"
 #include "io/linux/linux_event_loop.h"
 #include "io/linux/linux_file.h"
@@ -119,7 +120,9 @@ class LinuxDisk final : public Disk {
   Result<> remove_path(const std::string& path) override { return remove_path_gradually(path); }
 
   Result<> create_directory(const std::string& path) override {
-    return check_status(::mkdir(path.c_str(), kDirectoryMode), "create directory", path);
+    TRY(check_status(::mkdir(path.c_str(), kDirectoryMode), "create directory", path));
+    report_new_directory(path);
+    return {};
   }
 
   Result<> sync_directory(const std::string& path) override {
