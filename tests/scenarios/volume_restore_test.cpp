@@ -186,6 +186,25 @@ TEST_F(VolumeRestore, OfOneSnapshotIsDetectedEachTimeAndThenAccepted) {
   }
 }
 
+// Bug 4280. The last boot takes the node files of other_path, whose metadata is as old as the
+// positions that restored_path has stored.
+TEST_F(VolumeRestore, IsNotSuspectedAfterAnUnregisteredBootOnAStaleVolume) {
+  finalize_format();
+  node.machine.power_off();
+  fail_volume(other_path);
+  EXPECT_EQ(reboot_node(), 0);
+  append_record("events");
+  world.run_for(15s);
+  node.machine.power_off();
+  fail_volume(restored_path);
+  set_isolated(true);
+  for (int boot = 0; boot < 3; ++boot) EXPECT_EQ(reboot_node(), 0);
+  node.machine.power_off();
+  node.machine.set_disk_hook(nullptr);
+  set_isolated(false);
+  EXPECT_EQ(reboot_node(), 0);
+}
+
 // Bug 4851. The second boot retires the DiskId of the first, and the third is on that volume again.
 TEST_F(VolumeRestore, IsNotSuspectedAfterRestartsOnAlternatingVolumes) {
   for (const std::string& path : {other_path, restored_path, other_path}) {

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "control/agent.h"
+#include "control/stored_types.h"
 #include "storage/files.h"
 
 namespace vrlog::node {
@@ -19,6 +20,14 @@ std::optional<Checksum> compute_validity_checksum(const storage::NodeRecord& vol
   if (file == source.files.end()) return std::nullopt;
   return compute_checksum(file->second.content,
                           Checksum{volume.directory_id + volume.restore_count});
+}
+
+control::MetadataVersion read_metadata_version(const storage::DataDirectory& directory) {
+  const auto file = directory.files.find(std::string(control::kMetadataFileName));
+  if (file == directory.files.end()) return {};
+  const auto stored = control::parse_node_file<control::MetadataFile>(
+      file->second.content, directory.options.support.versions);
+  return stored ? stored->snapshot.version : control::MetadataVersion{};
 }
 
 Buffer encode_file(Positions positions, Checksum validity) {
@@ -44,8 +53,10 @@ bool pin_volume_positions(io::Disk& disk, const storage::DataDirectory& director
   Positions stored = format::decode_value<Positions>(bytes, format::kFormat1).value_or(Positions());
   if (!stored.empty()) stored.pop_back();
   // A volume that was absent when the node registered is still unchecked, and has older metadata.
-  if (is_valid_file(bytes, stored, validity) ||
-      is_valid_file(bytes, stored, compute_validity_checksum(directory.node, directory))) {
+  // One with newer metadata than first has registered without it, and that has made the file void.
+  if (is_valid_file(bytes, stored, compute_validity_checksum(directory.node, directory)) ||
+      (is_valid_file(bytes, stored, validity) &&
+       read_metadata_version(directory) <= read_metadata_version(first))) {
     // A restore over existing files can leave the file of a later boot.
     for (std::size_t index = 0; index < std::min(stored.size(), positions.size()); ++index)
       stored[index] = std::min(stored[index], positions[index]);
