@@ -56,3 +56,9 @@ three smaller changes, which came from one profile of `batched`:
 | 3.1%: the copy into the tail | It shares the memory of an entry of 32 KiB or more. |
 
 The three checksum passes over a batch took about 2% together, and were left alone.
+
+## Small writes leave the huge pages alone
+
+A small WAL write took any spare buffer, also the only huge page. After a delay, the next write is large, and the shard then allocated another huge page, which took 6 ms in a guest.
+Small and large writes now have spare buffers of their own. In `dense-native` on a shared machine, iterations with over 4 ms of CPU in their deferred tasks fell from 4, 11 and 15 in three
+runs of 56 to 70 s to 1 in a run of 86 s. The cost is three more spare buffers of at most 64 KiB. The effect on the latency of appends is below the noise.

@@ -36,3 +36,12 @@ The first write after a checkpoint that has carried batches also syncs. The log'
 | Peak resident memory of a node, MiB | 514 | 502 |
 
 The cost is 16 bytes for each replica. More checkpoints carry records, 84% instead of 60%, so the checkpoint log holds more of them. The write buffer still bounds those.
+
+## A backlog
+
+Above `write_buffer_size`, a log with unwritten batches applies no entries. It resumed only after a write of its own, so a backlog made every log due. The replay after a boot fills the buffer,
+and a node with 10,000 replicas then wrote thousands of tiny files, while a paused primary [waited for seconds](../measurements/dense-rolls.md).
+
+A background job now resumes the paused logs, in order, as soon as the buffer is below its limit. The busy logs hold the excess and are due anyway. While the backlog lasts, each write makes one
+waiting log due, so busy logs that keep the buffer full cannot starve a slow one. In the unit test with 100 waiting logs, a short backlog starts 4 writes instead of 100. Its effect on a restart was not timed alone.
+It costs about 50 bytes for each replica.

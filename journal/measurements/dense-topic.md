@@ -1,6 +1,6 @@
 # Where the time goes on dense nodes at 40,000 records a second
 
-Four nodes with two cores each serve one topic of 13,400 partitions, with Zipf keys (1.4), mixed sizes, four producers and a tailing consumer and no event. They were in three racks, so two had 13,400 replicas and two had 6,700. The code is `611850a8`, which has the storage and the event loop
+Four nodes with two cores each serve one topic of 13,400 partitions, with Zipf keys (1.4), mixed sizes, four producers and a tailing consumer, and no event. They were in three racks, so two had 13,400 replicas and two had 6,700. The code is `611850a8`, which has the storage and the event loop
 of 1.6.0, plus temporary tracing of each iteration, WAL write, append, checkpoint and segment job. The disk is one virtio queue with ext4 and no journal. Each column is **one run on a
 shared machine**, whose other cores were 90% busy with compilers. Both histories verified. Each run passed about ten WAL laps, and its write buffers were full after 20 s.
 
@@ -45,3 +45,43 @@ These guesses were wrong:
 | The kernel worker that flushes after an io_uring write starts late. | It started after 0.05 ms at p50, and 0.33 ms at p99. |
 
 Digests begin after 60 s and the scrubber later, so these runs say little about them.
+
+## After the changes to the storage
+
+The changes are the [order of segment writes](../design/write-order.md), the [write-back of directories](../design/directory-write-back.md) and the
+[WAL's spare buffers](../design/batched-appends.md#small-writes-leave-the-huge-pages-alone). This is one traced run of 86 s with the generator's own client, on the same shared machine, and its history verified.
+It had four racks and so 10,050 replicas on each node, and it includes the [paced reads](dense-reads.md). It passed 16 WAL laps, the first periodic checkpoints and the first digests.
+
+| p50; p99; p99.9; longest, ms | Before | After |
+|---|---|---|
+| Producers | 2.8; 154; 340; 442 | 3.0; 24; 53; 108 |
+| Consumer | 5.8; 158; 344; 446 | 6.1; 29; 59; 120 |
+| The nodes' own measurement of an append | 1.7; 7.5; 19; 146 | 1.7; 7.1; 11.5; 45 |
+| A WAL write | 0.5; 3.7; 9.6; 132 | 0.6; 3.4; 6.7; 41 |
+| An iteration of the busiest shard | 0.09; 1.3; 3.0; 20 | 0.08; 0.9; 1.9; 10 |
+
+| After | Mean, ms | Computing | Sending | Submitting writes | Preempted | Asleep, with a WAL write in flight | Asleep otherwise |
+|---|---|---|---|---|---|---|---|
+| Fastest 90% | 1.7 | 58% | 11% | 6% | 3% | 20% | 1% |
+| Slowest 1% | 9.0 | 48% | 5% | 3% | 14% | 29% | 1% |
+| Slowest 0.1% | 14 | 43% | 4% | 2% | 21% | 29% | 1% |
+
+The case `dense-topic` measures librdkafka at 1,000 records a second beside that load. These are one run each of 30 s, after 10 s of warm-up, with 10,050 replicas on each node and checked histories.
+The machine's load average was about 100, and the generator's own lateness was 11 and 16 ms at p99.9.
+
+| p99; p99.9; longest stall, ms | 1.6.0 | After |
+|---|---|---|
+| Producers | 53; 88; 184 | 34; 46; 72 |
+| Consumer | 352; 573; 467 | 71; 89; 130 |
+
+### What stands in the way of 17, 21 and 50 ms
+
+| Obstacle | Measurement |
+|---|---|
+| The host and the other programs | In the 13 intervals of 4 s in which the host withheld under 1% of the CPU time, the producers' worst p99 of a second was 9 to 22 ms, and their longest append 18 to 47 ms. In the other 8 they were 18 to 82 ms and 31 to 108 ms. |
+| The client's window | 16 connections with five requests each carry 27,000 requests a second, so they queue once an append takes 3 ms. |
+| The shards are 74 to 81% busy. | The profile is flat: about a third is the kernel, and no function of vrlog has 2% by itself. Each entry goes to three nodes, and most hold one or two records. |
+| Device operations | The WALs make most of the requests to the device. Each small write is three synchronous ones: the ring, its copy and an end block. Omitting the end block while another write follows would save a third. It changes what a boot can prove, and was not tried. |
+| Even traffic | With Zipf 0.99 over a million keys at 20,000 records a second, every partition is active. A node then still makes 560 to 990 segment jobs a second with the new order, against 750 to 1,130, because 48 MiB give each log only a few KB. A larger `write_buffer_size` was not measured. |
+
+Checkpoints no longer show: in intervals of 20 ms with over 100 of them, the longest append had a p99 of 12.2 ms, against 12.6 ms in those with none.
