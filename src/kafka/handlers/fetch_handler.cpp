@@ -280,7 +280,7 @@ class FetchOperation final : public FetchWaits::Listener,
 
   void schedule_queued_queries() {
     const Duration delay =
-        pacer_.get_burst_delay(count_submitted_queries(), loop_.get_monotonic_time());
+        pacer_.plan_next_burst(count_submitted_queries(), loop_.get_monotonic_time());
     call_->start_timer(delay, [self = shared_from_this()] {
       self->submit_queued_queries();
       self->advance_operation();

@@ -192,7 +192,7 @@ class QueryQueue : public std::enable_shared_from_this<QueryQueue> {
  private:
   void schedule_burst() {
     if (queries_.empty()) return;
-    call_->start_timer(pacer_.get_burst_delay(unanswered_count_, call_->context.get_coarse_time()),
+    call_->start_timer(pacer_.plan_next_burst(unanswered_count_, call_->context.get_coarse_time()),
                        [self = shared_from_this()] { self->start_burst(); });
   }
 

@@ -29,18 +29,25 @@ class QueryPacer {
     }
     late_count_ = std::min(late_count_, pending_count);
     burst_time_ = now;
+    next_burst_time_ = now + timeout_;
     return burst_size_;
   }
 
-  Duration get_burst_delay(std::size_t pending_count, MonotonicTime now) const {
-    return is_burst_answered(pending_count) ? Duration{}
-                                            : std::max(burst_time_ + timeout_ - now, Duration{});
+  // Call it after each answer.
+  Duration plan_next_burst(std::size_t pending_count, MonotonicTime now) {
+    // A burst that took long has kept the replicas busy, so they get about as much time for others.
+    if (is_burst_answered(pending_count)) {
+      const Duration pause = std::max(now - burst_time_ - kMaxLatencyWithoutPause, Duration{});
+      next_burst_time_ = std::min(next_burst_time_, now + pause);
+    }
+    return std::max(next_burst_time_ - now, Duration{});
   }
 
   MonotonicTime get_burst_time() const { return burst_time_; }
 
  private:
   static constexpr std::size_t kMaxUndividedCount = 128;
+  static constexpr Duration kMaxLatencyWithoutPause = 1ms;
   static constexpr std::size_t kBurstSizeIncrement = 32;
 
   QueryPacer(std::size_t burst_size, Duration timeout)
@@ -55,6 +62,7 @@ class QueryPacer {
   // The queries in flight for which no burst waits.
   std::size_t late_count_ = 0;
   MonotonicTime burst_time_;
+  MonotonicTime next_burst_time_;
 };
 
 }  // namespace vrlog::kafka

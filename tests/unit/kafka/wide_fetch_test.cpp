@@ -86,6 +86,14 @@ TEST_F(WideFetch, FirstFetchFollowsThePaceOfItsPrimaries) {
   EXPECT_LE(measure_largest_burst(7ms), 64);
 }
 
+TEST_F(WideFetch, FirstFetchPausesAfterASlowBurst) {
+  for (std::int32_t index = 0; index < kWidePartitionCount; ++index)
+    router.reply_delays[get_partition(index)] = 4ms;
+  request.max_wait_ms = 0;
+  fetch_records();
+  EXPECT_EQ(measure_largest_burst(6ms), 32);
+}
+
 TEST_F(WideFetch, ChangedPartitionsAreNotLimitedByTheRoundTrip) {
   fetch_records();
   append_to_each_partition(10);
