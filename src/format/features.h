@@ -72,6 +72,7 @@ enum class Feature : std::uint8_t {
   kSpanDurations = 9,      // Retention spans merge by their duration and size.
   kCoordinatorLosses = 9,  // TransactionSnapshot::last_view; a successor ends its predecessors
   kRightAll = 9,           // Right::kAll and User::has_only_acls
+  kListingPages = 9,       // ListTransactionsQuery::start_id
 };
 
 constexpr FormatVersion get_first_version(Feature feature) {

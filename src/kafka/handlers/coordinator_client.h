@@ -21,9 +21,9 @@ inline GroupId get_coordinator_partition(std::string_view group_id, std::uint32_
 // Returns the coordinator partition of group_id, if the user has right on it.
 tl::expected<GroupId, protocol::KafkaError> locate_group(const Call& call, Right right,
                                                          std::string_view group_id);
-// Returns the node that lists the groups of partition. It does not depend on the leader, so a
-// handover between the answers of two brokers omits no group.
-NodeId choose_listing_node(ServerContext& context, GroupId partition);
+// Returns the coordinator partitions that this node lists, and sets error if the listing may be
+// wrong. Clients ask every broker and concatenate the answers.
+std::vector<GroupId> select_listed_partitions(ServerContext& context, protocol::KafkaError& error);
 
 // With arrival, the query fails if an interruption of this node may have delayed it.
 template <typename Query>
@@ -59,32 +59,6 @@ void query_partition(const Call& call, GroupId partition, FencingToken token, Qu
                      auto on_response, std::optional<vsr::Arrival> arrival = {}) {
   send_query(call.context.router, call.context.backend.get_format_version(), partition, token,
              std::move(query), std::move(on_response), arrival);
-}
-
-// Sends query to each coordinator partition that this node lists, passes each result to add_part,
-// and then finishes response. Clients ask every broker and concatenate the answers.
-template <typename Query>
-void query_listed_partitions(const CallPointer& call, const auto& response, const Query& query,
-                             auto add_part) {
-  Backend& backend = call->context.backend;
-  // Another replica may have listed the same partition for this client.
-  if (backend.has_lost_coordinator_in_pause())
-    response->message.error = protocol::kCoordinatorLoadInProgress;
-  for (std::uint32_t index = 0; index < backend.get_coordinator_partition_count(); ++index) {
-    const GroupId partition{kConsumerGroupTopic, index};
-    const NodeId node = choose_listing_node(call->context, partition);
-    if (node == NodeId{}) response->message.error = protocol::kCoordinatorNotAvailable;
-    if (node != call->context.options.node_id) continue;
-    response->start_part();
-    query_partition(*call, partition, {}, query,
-                    [response, add_part](typename Query::Response part) {
-                      if (part.error != protocol::kNoError)
-                        response->message.error = protocol::kCoordinatorNotAvailable;
-                      add_part(part);
-                      response->finish_part();
-                    });
-  }
-  response->finish_part();
 }
 
 // A query that carries its connection's FencingToken. While the coordinator finds the token

@@ -453,16 +453,21 @@ void handle_request(const CallPointer& call, const ListGroupsRequest& request) {
   if (!request.types.empty() && std::ranges::none_of(request.types, is_supported))
     return call->send_response<ListGroupsRequest>({});
   const auto response = std::make_shared<PartialResponse<ListGroupsRequest>>(call);
-  query_listed_partitions(call, response, ListGroupsRequest{.states = request.states},
-                          [call, response](ListGroupsResponse& part) {
-                            for (ListedGroup& group : part.groups) {
-                              if (!call->context.can_list_group(call->user_name, group.group_id))
-                                continue;
-                              group.type = kGroupType;
-                              replace_invalid_utf8(group);
-                              response->message.groups.push_back(std::move(group));
-                            }
-                          });
+  const auto add_part = [call, response](ListGroupsResponse part) {
+    if (part.error != kNoError) response->message.error = kCoordinatorNotAvailable;
+    for (ListedGroup& group : part.groups) {
+      if (!call->context.can_list_group(call->user_name, group.group_id)) continue;
+      group.type = kGroupType;
+      replace_invalid_utf8(group);
+      response->message.groups.push_back(std::move(group));
+    }
+    response->finish_part();
+  };
+  for (const GroupId partition : select_listed_partitions(call->context, response->message.error)) {
+    response->start_part();
+    query_partition(*call, partition, {}, ListGroupsRequest{.states = request.states}, add_part);
+  }
+  response->finish_part();
 }
 
 }  // namespace vrlog::kafka

@@ -12,10 +12,6 @@ namespace {
 
 using namespace protocol;
 
-constexpr std::array kStateNames{"Empty",        "Ongoing",          "PrepareCommit",
-                                 "PrepareAbort", "CompleteCommit",   "CompleteAbort",
-                                 "Dead",         "PrepareEpochFence"};
-
 // Sends request to a partition, and passes the error and the reply to on_reply.
 template <typename Request>
 void query_data_partition(const Call& call, GroupId group, const Request& request, auto on_reply) {
@@ -125,32 +121,6 @@ void write_abort_marker(const CallPointer& call, GroupId group, ProducerIdentity
       });
 }
 
-// One coordinator partition can have 100 MB of IDs, whose checks would block the event loop for
-// half a second. The response waits for them as for a further part.
-void add_listed_transactions(
-    const CallPointer& call,
-    const std::shared_ptr<PartialResponse<ListTransactionsRequest>>& response,
-    TransactionList& part) {
-  constexpr std::size_t kStepRowCount = 16;
-  response->start_part();
-  call->context.loop.start_background_job(
-      [call, response, rows = std::move(part.transactions), index = std::size_t{0}]() mutable {
-        if (!call->is_active()) return false;
-        for (const std::size_t end = std::min(index + kStepRowCount, rows.size()); index < end;
-             ++index) {
-          ListedTransaction& listed = rows[index];
-          if (!call->has_right(Right::kDescribe, ResourceKind::kTransactionalId,
-                               listed.transactional_id))
-            continue;
-          replace_invalid_utf8(listed);
-          response->message.transactions.push_back(std::move(listed));
-        }
-        if (index < rows.size()) return true;
-        response->finish_part();
-        return false;
-      });
-}
-
 }  // namespace
 
 void handle_request(const CallPointer& call, const DescribeProducersRequest& request) {
@@ -230,16 +200,6 @@ void handle_request(const CallPointer& call, const DescribeTransactionsRequest& 
     }
   }
   response->finish_part();
-}
-
-void handle_request(const CallPointer& call, const ListTransactionsRequest& request) {
-  const auto response = std::make_shared<PartialResponse<ListTransactionsRequest>>(call);
-  for (const std::string& state : request.states) {
-    if (std::ranges::count(kStateNames, state) == 0)
-      response->message.unknown_states.push_back(state);
-  }
-  query_listed_partitions(call, response, ListTransactionsQuery{request},
-                          std::bind_front(add_listed_transactions, call, response));
 }
 
 }  // namespace vrlog::kafka

@@ -37,6 +37,12 @@ class DatedTable {
                       [&](const Chunk&, const Row& row) { visit(row.key, row.content->value); });
   }
 
+  // Calls visit(key, value) in order, from first_key on, until it returns false.
+  void visit_values_from(const Key& first_key, auto visit) const {
+    table_.visit_rows_from(first_key,
+                           [&](const Row& row) { return visit(row.key, row.content->value); });
+  }
+
   void store_value(const Key& key, DatedValue<Value> content) {
     Row& row = table_.change_row(key).row;
     subtract_row(row);

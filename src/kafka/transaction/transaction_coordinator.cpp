@@ -312,11 +312,22 @@ void TransactionCoordinator::handle_query(const ListTransactionsQuery& query,
         (query.min_duration_ms < 0 || !is_recent))
       list.transactions.push_back({transactional_id, record.producer_id, std::move(state)});
   };
-  for (const auto& [transactional_id, active] : active_)
-    add_record(transactional_id, active.record);
-  owner_.state.get_records().visit_values([&](const std::string& key, const auto& record) {
-    if (!active_.contains(key)) add_record(key, record);
-  });
+  // A page ends after this many stored IDs, whether or not they match.
+  constexpr std::size_t kPageRowCount = 256;
+  std::size_t remaining_count = query.start_id ? kPageRowCount : SIZE_MAX;
+  const std::string start_id = query.start_id.value_or("");
+  owner_.state.get_records().visit_values_from(start_id,
+                                               [&](const std::string& key, const auto& record) {
+                                                 if (remaining_count-- == 0) {
+                                                   list.next_id = key;
+                                                 } else if (!active_.contains(key)) {
+                                                   add_record(key, record);
+                                                 }
+                                                 return !list.next_id;
+                                               });
+  const auto end = list.next_id ? active_.lower_bound(*list.next_id) : active_.end();
+  for (auto active = active_.lower_bound(start_id); active != end; ++active)
+    add_record(active->first, active->second.record);
   owner_.replies.add_response(requester, std::move(list));
 }
 

@@ -112,11 +112,27 @@ struct DescribeTransactionQuery {
 
 struct TransactionList : protocol::ListTransactionsResponse {
   static constexpr FormatVersion kFirstVersion = partition::kTransactionVersion;
+
+  // The start_id of the next page, if there is one.
+  std::optional<std::string> next_id;
+
+  static void visit_fields(auto& self, auto& field) {
+    ListTransactionsResponse::visit_fields(self, field);
+    field("next_id", self.next_id, Feature::kListingPages);
+  }
 };
 
 struct ListTransactionsQuery : protocol::ListTransactionsRequest {
   static constexpr FormatVersion kFirstVersion = partition::kTransactionVersion;
   using Response = TransactionList;
+
+  // Asks for one page of the IDs from this one on, in place of all IDs.
+  std::optional<std::string> start_id;
+
+  static void visit_fields(auto& self, auto& field) {
+    ListTransactionsRequest::visit_fields(self, field);
+    field("start_id", self.start_id, Feature::kListingPages);
+  }
 };
 
 }  // namespace vrlog::kafka

@@ -109,6 +109,7 @@ class LocalRouter : public vsr::RequestRouter {
   std::vector<MonotonicTime> submission_times;
   // The bytes of records in all replies.
   std::size_t read_size = 0;
+  std::size_t max_reply_body_size = 0;
 
  private:
   struct Replica {
@@ -137,6 +138,7 @@ class LocalRouter : public vsr::RequestRouter {
   vsr::ReplyCallback observe_reply(GroupId group, vsr::ReplyCallback on_reply) {
     return [this, group, on_reply = std::move(on_reply)](vsr::Reply reply) mutable {
       read_size += reply.data.size();
+      max_reply_body_size = std::max(max_reply_body_size, reply.body.size());
       if (!reply_delays.contains(group)) return on_reply(std::move(reply));
       reply_timers_.push_back(loop_.create_timer(
           [on_reply = std::move(on_reply), reply]() mutable { on_reply(std::move(reply)); }));

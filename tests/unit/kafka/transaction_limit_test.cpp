@@ -96,5 +96,38 @@ TEST_F(Transactions, LongListingDoesNotBlockTheEventLoop) {
   EXPECT_LT(count, kIdCount / 10);
 }
 
+// Bug 5205.
+TEST_F(Transactions, ListingTakesItsIdsInPagesFromFormat9) {
+  constexpr std::size_t kIdCount = 2000;
+  std::multiset<std::string> expected_ids{
+      reader.call_broker(ListTransactionsRequest{}).transactions.at(0).transactional_id};
+  while (expected_ids.size() < kIdCount) {
+    const std::string& id = *expected_ids.insert(fmt::format("{:x<1000}", expected_ids.size()));
+    ASSERT_EQ(producer.send_once(InitProducerIdRequest{id, kTimeoutMs}), kNoError);
+  }
+  const auto list_ids = [this] {
+    std::multiset<std::string> ids;
+    for (const auto& row : reader.call_broker(ListTransactionsRequest{}).transactions)
+      ids.insert(row.transactional_id);
+    return ids;
+  };
+  EXPECT_TRUE(list_ids() == expected_ids);
+  EXPECT_LT(router.max_reply_body_size, 300'000);
+  backend.format_version = partition::kTransactionVersion;
+  EXPECT_TRUE(list_ids() == expected_ids);
+}
+
+TEST_F(Transactions, ListingFailsIfARevertFollowsItsFirstPage) {
+  for (int index = 0; index < 300; ++index)
+    ASSERT_EQ(producer.send_once(InitProducerIdRequest{std::to_string(index), kTimeoutMs}),
+              kNoError);
+  router.held_groups = {{kConsumerGroupTopic, 0}};
+  reader.send_request(ListTransactionsRequest{});
+  world.run_for(5ms);
+  backend.format_version = partition::kTransactionVersion;
+  router.release_requests();
+  EXPECT_EQ(reader.receive_response<ListTransactionsRequest>().error, kCoordinatorNotAvailable);
+}
+
 }  // namespace
 }  // namespace vrlog::kafka
