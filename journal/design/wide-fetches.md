@@ -11,7 +11,7 @@
 ## Bursts
 
 `QueryPacer` starts a burst once half of the previous one is answered, or after a timeout, which also enlarges the bursts by 32. A request of up to 128 queries is unchanged.
-Reads start 128 at a time.
+A burst that took more than 1 ms is followed by a pause of the excess, within that timeout. Reads start 128 at a time.
 
 | Queries | Burst | Timeout |
 |---|---|---|
@@ -26,6 +26,9 @@ Reads start 128 at a time.
 | 128 queries and 2 ms for all requests | Built first, and lost. I had guessed 8 us for a query. With an idle group it costs about 35 us on each node, as all four are also backups. The timeout then set a rate above capacity, and the start of a replay still had iterations of 31 and 41 ms. |
 | 32 queries and 10 ms for all requests | Not built. With 8 ms between the replicas, a tailing consumer could follow only 4,000 changes of partitions a second. |
 | **Each for its kind of request** | Chosen |
+
+The cost is the duration of a scan: 105 round trips for 3,350 partitions, which is 0.25 to 0.5 s on these busy nodes by arithmetic. A consumer's first Fetch on a connection returns nothing until then.
+Idle partitions need no round trip, and a first Fetch of those took 40 to 80 ms with bursts of 128, as before.
 
 While bursts remain, an idle partition's wait starts at its query's reply, with a lifetime that depends on its position in the request. Its later waits have the full 10.5 s, so they stay apart.
 
