@@ -8,5 +8,5 @@
   answers in pages of 256 stored IDs. The next page is requested once the job has finished the previous one. An ID that exists throughout the listing appears exactly once.
 - **Remains:** Below format 9, the coordinator's reply is one piece, because a cursor in the query needs a format.
 - **Test:** `Transactions.LongListingDoesNotBlockTheEventLoop`, `ListingTakesItsIdsInPagesFromFormat9` and `ListingFailsIfARevertFollowsItsFirstPage`.
-- **Result:** In the script that found it, the slowest append took 0.01 to 0.02 s in three runs, against 0.32 s in one of 1.6.0 (shared machine).
+- **Result:** In the script that found it, the slowest append took 0.01 to 0.02 s in three runs, against 0.32 s in one with only the first fix (shared machine).
 - **Cost:** A listing takes longer on a busy node, and one round of heartbeats for each page. Its rows are no longer of one moment.

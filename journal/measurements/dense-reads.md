@@ -4,7 +4,9 @@ Four nodes on tmpfs, two pinned cores each, hold one topic of 13,400 partitions,
 Zipf keys (exponent 1.4), which leaves most partitions idle. **Every figure is of a shared machine, and of one run of 12 s unless stated,** with a load average of 25 to 200 from compilers.
 Temporary counters in the Fetch handler of one node gave the times, and `perf` the shares.
 
-## Release 1.6.0
+## Before the changes (`611850a8`)
+
+That is 1.6.0 with later bug fixes, and no change for speed.
 
 The limit for a Fetch with no records is one pass over its 94 kB and one over the 140 kB of its response: about 0.05 ms.
 
@@ -35,10 +37,10 @@ The append latencies of these runs are not usable: the producers' own queue for 
 
 ## After the changes
 
-[The design](../design/wide-fetches.md) describes them. Four racks now give each node 10,050 replicas, and the producers merge a partition's backlog. The two builds alternated, three runs each, and the histories verified.
-The new build has no change of storage or of the event loop. It lacks the pause after a slow burst, and its scans began with a burst of 128.
+[The design](../design/wide-fetches.md) describes them. Four racks now give each node 10,050 replicas, and the producers merge a partition's backlog. The two builds alternated, three runs each, and the histories of the runs with a consumer verified.
+The new build has no change of storage or of the event loop, but also the prefetch of producer rows (`94aa49ba`). It lacks the pause after a slow burst, and its scans began with a burst of 128.
 
-| The generator's client, each run, ms | 1.6.0 | With the changes |
+| The generator's client, each run, ms | Before | With the changes |
 |---|---|---|
 | A tailing consumer, 12 s: append p99 | 9.3, 10.0, 9.7 | 7.2, 7.3, 6.8 |
 | Its p99.9 | 21, 22, 25 | 12, 13, 15 |
@@ -55,7 +57,7 @@ The last row shows the noise. The steps were measured alone only once each, with
 
 | Build | Longest append beside a replay, ms | Longest iteration, ms |
 |---|---|---|
-| 1.6.0 | 492 | |
+| Before | 492 | |
 | Bursts of 128 for Fetch, staggered waits, and no query of a backlog that does not fit | 532 | |
 | Cheaper cursors, and bursts of 128 for ListOffsets | 442 | 31 |
 | Scans in bursts of 32 that follow the answers | 182 | 8.7 |
@@ -66,7 +68,7 @@ The gain of the pause was not measured.
 
 | `dense-topic-mixed` through librdkafka 2.0.2, one run each, ms | p99.9 | Longest stall | Consumer's p99 | Its longest stall |
 |---|---|---|---|---|
-| 1.6.0, on the disk | 4,194 | 5,177 | 2,556 | 5,243 |
+| Before, on the disk | 4,194 | 5,177 | 2,556 | 5,243 |
 | With the changes above, on the disk | 80 | 133 | 1,163 | 582 |
 | With the pause and that day's other changes, on tmpfs | 55 | 84 | 147 | 414 |
 
