@@ -62,7 +62,7 @@ Result<bool> check_mirror_lag(const control::Topic& topic, const kafka::OffsetsR
     return make_refusal(is_transient,
                         "the source still got records at the mirror's last comparison, or the "
                         "mirror had just connected, or the topic's commits waited for the records "
-                        "of another topic");
+                        "of another topic or for a coordinator");
   }
   if (!is_overdue) return is_recent;
   return make_refusal(false, "the following mirror has stopped, or does not reach the source");

@@ -32,6 +32,10 @@ MirrorResult<> GroupSynchronizer::sync_groups(const TopicSizes& topics,
   }
   for (const auto& [group, group_commits] : commits) TRY(sync_group(group, group_commits));
   if (context_.options.should_copy_groups) TRY(sync_deletions(commits));
+  return {};
+}
+
+Result<> GroupSynchronizer::check_omissions() const {
   if (omission_count_ == 0 || context_.options.should_follow) return {};
   return make_error(ErrorCode::kFailedPrecondition,
                     "the records are copied, but not the offsets of every group; select groups "
@@ -63,7 +67,8 @@ Result<std::vector<std::string>> GroupSynchronizer::list_groups(
         .omissions = {"the source lacks ListGroups, so only a group named by --group is copied"}};
   }
   const GroupListing listing = TRY(std::move(result));
-  if (listing.has_unavailable_coordinator) {
+  has_unavailable_coordinator_ = listing.has_unavailable_coordinator;
+  if (has_unavailable_coordinator_) {
     constexpr std::string_view kProblem =
         "source: a partition of __consumer_offsets has no leader or has just changed it, so groups "
         "may be missing";

@@ -11,10 +11,13 @@ class GroupSynchronizer {
   explicit GroupSynchronizer(MirrorContext& context) : context_(context) {}
 
   Result<SourceCommits> fetch_source_commits(const TopicSizes& topics);
-  // progress was verified after commits were fetched. Without --follow, it fails after copying the
-  // other groups if it had to omit one.
+  // Returns whether the last result of fetch_source_commits can lack the groups of a coordinator.
+  bool has_unavailable_coordinator() const { return has_unavailable_coordinator_; }
+  // progress was verified after commits were fetched.
   MirrorResult<> sync_groups(const TopicSizes& topics, const SourceCommits& commits,
                              const ProgressMap& progress);
+  // Follows sync_groups. Without --follow, it fails if a group was omitted.
+  Result<> check_omissions() const;
 
  private:
   struct CopiedCommit {
@@ -63,6 +66,7 @@ class GroupSynchronizer {
   std::map<PartitionId, PartitionRange> ranges_;
   ProgressMap progress_;
   std::size_t omission_count_ = 0;
+  bool has_unavailable_coordinator_ = false;
   // The last commits that this process has copied, by group.
   std::map<std::string, std::map<PartitionId, CopiedCommit>> copied_commits_;
   // When copied_commits_ is next cleared.

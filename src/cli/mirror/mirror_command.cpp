@@ -254,17 +254,31 @@ class Mirror {
       admitted = commit_barrier_.admit_commits(
           *commits, tracker.get_source_ends(),
           context_.options.should_follow ? kMaxCommitWait : Duration::zero());
-      delayed_topics_ = find_changed_topics(admitted ? *admitted : copied_commits_, *commits);
     }
-    TRY(tracker.store_progress(delayed_topics_));
+    const std::set<std::string> delayed_topics = find_delayed_topics(topics, commits);
+    TRY(tracker.store_progress(delayed_topics));
     if (TRY(sync_topics(tracker)) != topics) return false;
     if (!commits) return tl::unexpected(commits.error());
     are_commits_postponed_ = !admitted;
     if (!admitted) return true;
     TRY(groups_.sync_groups(topics, *admitted, tracker.get_progress()));
     copied_commits_ = *std::move(admitted);
+    if (const auto names = find_delayed_topics(topics, commits); names != delayed_topics)
+      TRY(tracker.store_delayed_topics(names));
+    TRY(groups_.check_omissions());
     context_.status.record_first_commits();
     return true;
+  }
+
+  // Returns the topics whose commits in the target may be behind the source's. commits is the last
+  // result of fetch_source_commits.
+  std::set<std::string> find_delayed_topics(const TopicSizes& topics,
+                                            const Result<SourceCommits>& commits) const {
+    if (commits && !groups_.has_unavailable_coordinator())
+      return find_changed_topics(copied_commits_, *commits);
+    std::set<std::string> names;
+    for (const auto& [name, partition_count] : topics) names.insert(name);
+    return names;
   }
 
   MirrorContext& context_;
@@ -279,8 +293,6 @@ class Mirror {
   bool are_commits_postponed_ = false;
   // Those of the last successful sync_groups.
   SourceCommits copied_commits_;
-  // The topics with a change of their commits that commit_barrier_ has not admitted.
-  std::set<std::string> delayed_topics_;
   // As of the start of the session.
   decltype(MirrorContext::promotion_counts) promotion_counts_;
   decltype(MirrorContext::target_topic_ids) target_topic_ids_;

@@ -444,14 +444,20 @@ Result<> ProgressTracker::store_progress(const std::set<std::string>& delayed_to
   for (const auto& [topic, keys] : context_.keys_within_source_retention)
     followed_retention_keys_[topic].insert(keys.begin(), keys.end());
   for (auto& [id, progress] : progress_) {
-    progress.lag.is_source_growing |= delayed_topics.contains(id.topic);
     progress.followed_retention_keys = followed_retention_keys_.at(id.topic);
     progress.was_compacted |= context_.compacted_topics.contains(id.topic);
   }
-  // Repeating the unchanged commits keeps the group from expiring.
-  TRY(context_.target.store_mirror_commits(kPositionGroup, encode_progress(progress_)));
+  TRY(store_delayed_topics(delayed_topics));
   ++comparison_count_;
   return {};
+}
+
+Result<> ProgressTracker::store_delayed_topics(const std::set<std::string>& delayed_topics) {
+  ProgressMap stored = progress_;
+  for (auto& [id, progress] : stored)
+    progress.lag.is_source_growing |= delayed_topics.contains(id.topic);
+  // Repeating the unchanged commits keeps the group from expiring.
+  return context_.target.store_mirror_commits(kPositionGroup, encode_progress(stored));
 }
 
 }  // namespace vrlog::cli

@@ -47,6 +47,8 @@ class ProgressTracker {
   MirrorResult<> update_progress(const TopicSizes& topics);
   // Follows update_progress. delayed_topics lack commits, so their lag permits no promotion.
   Result<> store_progress(const std::set<std::string>& delayed_topics);
+  // Stores the comparison of the last store_progress again, with other delayed_topics.
+  Result<> store_delayed_topics(const std::set<std::string>& delayed_topics);
   const ProgressMap& get_progress() const { return progress_; }
   const OffsetMap& get_source_starts() const { return source_starts_; }
   const OffsetMap& get_source_ends() const { return source_ends_; }

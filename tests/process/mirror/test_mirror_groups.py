@@ -156,10 +156,8 @@ def test_metadata_with_nul_is_copied_or_reported(kafka, target, tmp_path):
     assert not read_commits(target, "audit")
 
 
-@pytest.mark.bug(2210)
-@pytest.mark.parametrize("is_topic_denied", [False, True])
-def test_coordinator_partition_without_leader_is_reported(kafka, target, is_topic_denied):
-    """Partition 49 of 50 has no leader, which Kafka's ListGroups does not report."""
+def remove_coordinator_leader(kafka, is_topic_denied=False):
+    """Partition 49 of 50 gets no leader, which ListGroups does not report. Returns the leaders."""
     leader_ids = [1] * 49 + [-1]
 
     def describe_topics(request):
@@ -181,10 +179,41 @@ def test_coordinator_partition_without_leader_is_reported(kafka, target, is_topi
     kafka.has_topic_ids = False
     replace_handler(kafka, kafka.describe_topics, describe_topics)
     kafka.handlers[GroupCoordinatorRequest[0]] = find_coordinator
+    return leader_ids
+
+
+@pytest.mark.bug(2210)
+@pytest.mark.parametrize("is_topic_denied", [False, True])
+def test_coordinator_partition_without_leader_is_reported(kafka, target, is_topic_denied):
+    leader_ids = remove_coordinator_leader(kafka, is_topic_denied)
     assert "__consumer_offsets has no leader" in get_refusal(kafka, target, "--timeout=2s")
     leader_ids[-1] = 1
     run_mirror(kafka, target)
     assert read_commits(target, "billing") == {0: 3}
+
+
+@pytest.mark.bug(1235)
+def test_run_that_could_not_read_the_commits_permits_no_promotion(kafka, target):
+    leader_ids = remove_coordinator_leader(kafka)
+    get_refusal(kafka, target, "--timeout=2s")
+    assert "--force" in target.run_admin("topic", "promote", TOPIC, expected_status=1).stderr
+    leader_ids[-1] = 1
+    run_mirror(kafka, target)
+    target.run_admin("topic", "promote", TOPIC)
+
+
+@pytest.mark.bug(1235)
+def test_promotion_waits_for_an_unavailable_coordinator_of_the_source(kafka, target):
+    leader_ids = remove_coordinator_leader(kafka)
+    commits, kafka.commits = kafka.commits, {}
+    with Follower(kafka, target) as follower:
+        follower.wait_for_report(lambda report: report["lag"] == 0)
+        result = target.run_admin("topic", "promote", TOPIC, "--timeout=3s", expected_status=1)
+        assert "commits waited" in result.stderr
+        kafka.commits = commits
+        leader_ids[-1] = 1
+        target.run_admin("topic", "promote", TOPIC)
+        assert read_commits(target, "billing") == {0: 3}
 
 
 @pytest.mark.bug(2212)
