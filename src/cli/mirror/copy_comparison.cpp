@@ -19,6 +19,7 @@ struct RecordSummary {
   RecordIdentity identity;
   std::optional<KeyHash> key;
   bool has_value = false;
+  std::int64_t timestamp = 0;
 
   std::int64_t get_offset() const { return identity.source_offset; }
 };
@@ -26,7 +27,8 @@ struct RecordSummary {
 RecordSummary summarize_record(const partition::Record& record, bool is_renumbered) {
   RecordSummary summary{
       .identity = is_renumbered ? identify_renumbered_record(record) : identify_record(record),
-      .has_value = record.value.has_value()};
+      .has_value = record.value.has_value(),
+      .timestamp = record.timestamp};
   if (record.key) {
     const Bytes key = to_bytes(*record.key);
     summary.key = {compute_checksum(key).value, compute_checksum(key, Checksum{1}).value};
@@ -102,10 +104,11 @@ class ComparisonPass {
       if (result.difference) return result;
       if (original && copy) result.last_common_record = copy->identity;
       if (table != nullptr && original) table->add_source_record(*original, false);
-      if (table != nullptr && copy) table->add_target_record(*copy);
+      if (table != nullptr && copy) add_target_record(*table, *copy);
     }
     if (table == nullptr) return result;
     TRY(read_successors(*table));
+    result.timestamp_before_gap = timestamp_before_gap_;
     result.difference = table->find_difference(start_offset_);
     if (!result.difference && table->find_difference(0))
       result.difference = {Kind::kUnverifiableKey, early_range_.end};
@@ -128,6 +131,13 @@ class ComparisonPass {
     const RecordSummary record = queue.front();
     queue.pop_front();
     return record;
+  }
+
+  void add_target_record(KeyTable& table, const RecordSummary& record) {
+    table.add_target_record(record);
+    if (record.get_offset() > first_gap_start_) return;
+    first_gap_start_ = std::max(first_gap_start_, record.get_offset() + 1);
+    timestamp_before_gap_ = record.timestamp;
   }
 
   // What either side's retention has deleted is not compared.
@@ -164,7 +174,7 @@ class ComparisonPass {
       if (summary.get_offset() >= start_offset_) return;
       early_range_.end = record.offset.value + 1;
       // --renumber has accepted the loss of what followed the earlier ones.
-      if (summary.get_offset() >= progress_.first_source_offset) table.add_target_record(summary);
+      if (summary.get_offset() >= progress_.first_source_offset) add_target_record(table, summary);
     };
     for (std::int64_t offset = early_range_.start; offset < max_end;)
       offset = TRY(context_.target.visit_records(id_, {offset, max_end}, add_record));
@@ -244,6 +254,8 @@ class ComparisonPass {
   std::int64_t copy_end_ = 0;
   std::int64_t source_position_ = 0;
   std::int64_t gap_end_ = 0;
+  std::int64_t first_gap_start_ = progress_.tombstone_check.get_unchecked_start();
+  std::int64_t timestamp_before_gap_ = 0;
   bool has_unmatched_record_ = false;
 };
 
@@ -261,10 +273,11 @@ tl::unexpected<MirrorError> report_difference(const PartitionId& id, CopyDiffere
     return attach_topic(
         id.topic, make_error(ErrorCode::kFailedPrecondition,
                              "{} may have missed a tombstone: the source has compacted records "
-                             "that no mirror read within delete.retention.ms, "
+                             "that a mirror may not have read within delete.retention.ms, "
                              "and the copy has keys whose records precede the source's start. "
                              "Run `vrlog partition delete-records {} {} --before {}` on the target "
-                             "to remove those records, and repeat",
+                             "to remove those records, and repeat; or keep them with "
+                             "--keep-unverified-keys",
                              id.describe_partition(), id.topic, id.index, offset));
   }
   if (!can_miss_tombstone) {

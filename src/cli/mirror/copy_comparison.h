@@ -29,6 +29,9 @@ struct CopyComparison {
   std::optional<CopyDifference> difference;
   // The last compared record that both sides have.
   std::optional<RecordIdentity> last_common_record;
+  // With a kUnverifiableKey: that of the copy's last record before its first gap from
+  // TombstoneCheck::get_unchecked_start on, or 0.
+  std::int64_t timestamp_before_gap = 0;
 };
 
 enum class ComparisonScope : std::uint8_t {

@@ -17,6 +17,7 @@ void visit_fields(auto& progress, auto visit_field) {
   visit_field("first_renumbered_offset", progress.first_renumbered_offset);
   visit_field("last_gap_offset", progress.last_gap_offset);
   visit_field("followed_retention_keys", progress.followed_retention_keys);
+  visit_field("unverified_end", progress.unverified_end);
 }
 
 // Throws Json::exception.

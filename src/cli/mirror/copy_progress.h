@@ -26,13 +26,15 @@ inline WallTime get_system_time() {
 struct TombstoneCheck {
   // The source's offsets from source_offset on were appended after this wall time.
   std::int64_t time_ms = 0;
-  // The copy has missed no tombstone below it.
+  // The copy has missed no tombstone below it, but see CopyProgress::unverified_end.
   std::int64_t source_offset = 0;
   // The lowest delete.retention.ms that was seen since then in a source that compacts.
   std::int64_t retention_ms = INT64_MAX;
   // Before the first check, the source's offsets below this one were not read by such a mirror: the
   // target has appended them itself, or release 1.6.0 or earlier has copied them.
   std::optional<std::int64_t> inherited_end;
+
+  std::int64_t get_unchecked_start() const { return inherited_end.value_or(source_offset); }
 };
 
 // How far a partition was a verified copy of its source.
@@ -62,6 +64,8 @@ struct CopyProgress {
   // A mirror has seen cleanup.policy=compact on either side.
   bool was_compacted = false;
   TombstoneCheck tombstone_check;
+  // tombstone_check does not cover the keys of the target's records below this offset.
+  std::optional<std::int64_t> unverified_end;
   // Only the target reads it.
   node::MirrorLag lag;
 

@@ -257,6 +257,7 @@ class Mirror {
     }
     const std::set<std::string> delayed_topics = find_delayed_topics(topics, commits);
     TRY(tracker.store_progress(delayed_topics));
+    TRY(tracker.check_unverified_keys());
     if (TRY(sync_topics(tracker)) != topics) return false;
     if (!commits) return tl::unexpected(commits.error());
     are_commits_postponed_ = !admitted;

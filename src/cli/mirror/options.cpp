@@ -29,6 +29,10 @@ std::vector<Option> make_mirror_options() {
        "Accept a source with gaps: assign new offsets, and translate committed offsets.",
        ValueType::kFlag},
       make_list("--group", "Copy the committed offsets of this group. Default: all groups."),
+      {"--keep-unverified-keys",
+       "Keep the keys that precede the source's start, although a tombstone that no mirror has "
+       "read may have deleted them.",
+       ValueType::kFlag},
       {"--listed-groups",
        "Copy the groups that the source lists, although it may hide others from its user.",
        ValueType::kFlag},
@@ -74,6 +78,7 @@ Result<MirrorOptions> parse_mirror_options(const Arguments& arguments) {
   if (options.accepts_hidden_groups && (!options.groups.empty() || !options.should_copy_groups))
     return make_error(ErrorCode::kInvalidArgument,
                       "--listed-groups contradicts --group and --skip-groups");
+  options.accepts_unverified_keys = arguments.is_enabled("--keep-unverified-keys");
   options.thread_count = arguments.get_integer("--threads");
   options.source_properties = TRY(parse_source_properties(arguments));
   if (arguments.has_value("--compression"))

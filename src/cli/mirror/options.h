@@ -36,6 +36,10 @@ struct MirrorOptions {
   // off because the consumers of such a group would lose their offsets without an error. Turn it on
   // if the user can describe every group that matters. See journal/design/mirror-completeness.md.
   bool accepts_hidden_groups = false;
+  // --keep-unverified-keys keeps the records that a copy retains beyond its source after a late
+  // run. It is off because a deleted key could return without an error. Turn it on if the topic
+  // gets no tombstones. See journal/bugs/bug-4261-tombstone-remedy-does-not-converge.md.
+  bool accepts_unverified_keys = false;
   Duration sync_interval{};
   Duration timeout{};
 };

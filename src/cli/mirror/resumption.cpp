@@ -1,5 +1,6 @@
 #include "cli/mirror/resumption.h"
 
+#include "cli/mirror/copy_comparison.h"
 #include "cli/mirror/removal_settings.h"
 #include "partition/mirrored_batches.h"
 
@@ -144,9 +145,27 @@ MirrorResult<> ProgressTracker::update_progress(const TopicSizes& topics) {
     const std::int64_t position =
         std::max(progress.source_offset, context_.status.get_position(id));
     progress.lag = measure_lag(id, position, previous_ends.at(id));
-    if (!TRY(tombstones_.check_partition(id, progress))) progress.lag.is_source_growing = true;
+    const bool is_checked = TRY(tombstones_.check_partition(id, progress));
+    if (context_.options.accepts_unverified_keys) progress.unverified_end.reset();
+    progress.lag.is_source_growing |= !is_checked || has_unverified_keys(id);
   }
   return {};
+}
+
+bool ProgressTracker::has_unverified_keys(const PartitionId& id) const {
+  return target_ranges_.at(id).start < progress_.at(id).unverified_end;
+}
+
+MirrorResult<> ProgressTracker::check_unverified_keys() const {
+  MirrorResult<> result;
+  for (const auto& [id, progress] : progress_) {
+    if (!has_unverified_keys(id)) continue;
+    if (!result) context_.status.print_notice(result.error().reason.message);
+    result = report_difference(
+        id, {CopyDifference::Kind::kUnverifiableKey, progress.unverified_end.value_or(0)},
+        /*can_miss_tombstone=*/true);
+  }
+  return result;
 }
 
 ProtectedLimits ProgressTracker::list_protected_limits() const {
@@ -257,6 +276,7 @@ MirrorResult<ProgressMap> ProgressTracker::fetch_source_progress() {
     }
     reversed[id] = progress;
     reversed[id].tombstone_check = {};
+    reversed[id].unverified_end.reset();
     reversed[id].first_source_offset = std::min(range.start, source_starts_.at(id));
     // Commits end with their topic, so the source's current topic is the one that was the copy.
     if (!topic_ids.contains(id.topic))

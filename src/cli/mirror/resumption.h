@@ -49,6 +49,9 @@ class ProgressTracker {
   Result<> store_progress(const std::set<std::string>& delayed_topics);
   // Stores the comparison of the last store_progress again, with other delayed_topics.
   Result<> store_delayed_topics(const std::set<std::string>& delayed_topics);
+  // Fails if the target retains a record below a CopyProgress::unverified_end, and prints a notice
+  // for each further such partition. It follows store_progress, so that offset stays the same.
+  MirrorResult<> check_unverified_keys() const;
   const ProgressMap& get_progress() const { return progress_; }
   const OffsetMap& get_source_starts() const { return source_starts_; }
   const OffsetMap& get_source_ends() const { return source_ends_; }
@@ -56,6 +59,7 @@ class ProgressTracker {
 
  private:
   CopyPosition make_position(const PartitionId& id, const CopyProgress& progress) const;
+  bool has_unverified_keys(const PartitionId& id) const;
   MirrorResult<> fetch_ranges(const TopicSizes& topics);
   // With uses_source_progress, a source that was itself copied from the target can be the proof.
   MirrorResult<ProgressMap> resume_partitions(const TopicSizes& topics, bool uses_source_progress);

@@ -4,6 +4,15 @@
 #include "cli/mirror/source_log.h"
 
 namespace vrlog::cli {
+namespace {
+
+// A timestamp further in the future than max_age_ms is no time of an append.
+bool is_recent(std::int64_t timestamp, std::int64_t max_age_ms) {
+  return timestamp > 0 &&
+         std::abs((get_system_time().time_since_epoch() / 1ms) - timestamp) < max_age_ms;
+}
+
+}  // namespace
 
 void TombstoneGuard::record_source_ends(const OffsetMap& ends, WallTime time) {
   for (const auto& [id, end] : ends) {
@@ -39,19 +48,23 @@ MirrorResult<bool> TombstoneGuard::check_partition(const PartitionId& id, CopyPr
   return true;
 }
 
-MirrorResult<> TombstoneGuard::compare_keys(const PartitionId& id, const CopyProgress& progress,
+MirrorResult<> TombstoneGuard::compare_keys(const PartitionId& id, CopyProgress& progress,
                                             std::int64_t position) {
-  const std::optional<CopyDifference> difference =
-      TRY(compare_copy(context_, id, progress, ComparisonScope::kWholeCopy)).difference;
+  const CopyComparison comparison =
+      TRY(compare_copy(context_, id, progress, ComparisonScope::kWholeCopy));
+  const std::optional<CopyDifference>& difference = comparison.difference;
   if (!difference) return {};
-  if (difference->kind == CopyDifference::Kind::kUnverifiableKey) {
-    const TombstoneCheck& check = progress.tombstone_check;
-    // Markers and aborted records are gaps too, but none of them was a tombstone.
-    if (SourceLog(context_.options.source_properties, *context_.source)
-            .is_dense(id, {check.inherited_end.value_or(check.source_offset), position}))
-      return {};
-  }
-  return report_difference(id, *difference, progress.was_compacted);
+  if (difference->kind != CopyDifference::Kind::kUnverifiableKey)
+    return report_difference(id, *difference, progress.was_compacted);
+  const TombstoneCheck& check = progress.tombstone_check;
+  // Without the time of a check, only the record before a gap bounds the age of a tombstone in it.
+  if (check.time_ms == 0 && is_recent(comparison.timestamp_before_gap, check.retention_ms))
+    return {};
+  // Markers and aborted records are gaps too, but none of them was a tombstone.
+  if (!SourceLog(context_.options.source_properties, *context_.source)
+           .is_dense(id, {check.get_unchecked_start(), position}))
+    progress.unverified_end = std::max(progress.unverified_end.value_or(0), difference->offset);
+  return {};
 }
 
 }  // namespace vrlog::cli

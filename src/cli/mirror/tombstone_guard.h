@@ -15,7 +15,8 @@ class TombstoneGuard {
   // The source's ends were read after time.
   void record_source_ends(const OffsetMap& ends, WallTime time);
   // Advances progress.tombstone_check. Returns false if the copy may have missed a tombstone and
-  // the comparison is postponed, and fails if it has missed one or no comparison can tell.
+  // the comparison is postponed, and fails if it has missed one. Where no comparison can tell,
+  // it raises progress.unverified_end.
   MirrorResult<bool> check_partition(const PartitionId& id, CopyProgress& progress);
 
  private:
@@ -25,8 +26,7 @@ class TombstoneGuard {
   };
 
   // The copy has the source's offsets below position.
-  MirrorResult<> compare_keys(const PartitionId& id, const CopyProgress& progress,
-                              std::int64_t position);
+  MirrorResult<> compare_keys(const PartitionId& id, CopyProgress& progress, std::int64_t position);
 
   MirrorContext& context_;
   std::map<PartitionId, SourceEnd> latest_ends_;

@@ -175,3 +175,60 @@ def test_marker_is_no_missed_tombstone_of_a_record_below_the_start_of_the_source
     source.run_client("partition", "delete-records", TOPIC, 0, "--before", 1)
     run_mirror(source, target)
     assert read_table(target).keys() == {"expired", "kept", "added", "last"}
+
+
+def miss_tombstones_below_the_start(kafka, target, partition_count):
+    """Returns the logs. Each has lost the key "deleted", which its copy has at offset 0."""
+    kafka.settings = {"cleanup.policy": "compact,delete", "delete.retention.ms": "1"}
+    logs = kafka.topics[TOPIC] = [MockLog() for _ in range(partition_count)]
+    for log in logs:
+        append_keys(log, "deleted:1", "expired:1", "kept:1")
+    run_mirror(kafka, target)
+    for log in logs:
+        append_keys(log, "deleted:", "added:1")
+        log.remove_batch(3)
+        log.start_offset = 1
+    return logs
+
+
+@pytest.mark.bug(4261)
+def test_remedies_of_one_run_suffice_while_the_start_of_the_source_moves(kafka, target):
+    logs = miss_tombstones_below_the_start(kafka, target, partition_count=2)
+    message = get_refusal(kafka, target)
+    for index, log in enumerate(logs):
+        assert f"delete-records {TOPIC} {index} --before 1`" in message
+        log.start_offset = 2
+    target.run_client("partition", "delete-records", TOPIC, 0, "--before", 1)
+    assert f"delete-records {TOPIC} 1 --before 1`" in get_refusal(kafka, target)
+    target.run_admin("topic", "promote", TOPIC, expected_status=1)
+    target.run_client("partition", "delete-records", TOPIC, 1, "--before", 1)
+    run_mirror(kafka, target)
+    assert read_table(target).keys() == {"expired", "kept", "added"}
+
+
+@pytest.mark.bug(4261)
+def test_unverified_keys_are_kept_on_request(kafka, target):
+    miss_tombstones_below_the_start(kafka, target, partition_count=1)
+    assert "--keep-unverified-keys" in get_refusal(kafka, target)
+    run_mirror(kafka, target, "--keep-unverified-keys")
+    run_mirror(kafka, target)
+    assert read_table(target).keys() == {"deleted", "expired", "kept", "added"}
+
+
+@pytest.mark.bug(2236)
+@pytest.mark.parametrize("tombstone_retention_ms, expected_status", [(86400000, 0), (1, 1)])
+def test_failback_fails_only_if_a_tombstone_can_have_expired(source, target, tombstone_retention_ms,
+                                                             expected_status):
+    source.create_topic(TOPIC, 1, 1, COMPACTED | {"cleanup.policy": "compact,delete",
+                                                  "delete.retention.ms": tombstone_retention_ms})
+    write_keys(source, "expired:1", "kept:1")
+    run_mirror(source, target)
+    target.run_admin("topic", "promote", TOPIC)
+    source.run_admin("topic", "demote", TOPIC)
+    target.run_client("partition", "delete-records", TOPIC, 0, "--before", 1)
+    write_keys(target, "updated:1")
+    write_keys(target, "updated:2")
+    wait_until(lambda: len(read_records(target)) == 2, "compaction")
+    result = run_mirror(target, source, expected_status=expected_status)
+    assert ("may have missed a tombstone" in result.stderr) == bool(expected_status)
+    assert read_table(source) == {"expired": "1", "kept": "1", "updated": "2"}
