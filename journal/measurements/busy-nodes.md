@@ -48,3 +48,40 @@ The balancer adds that wait to the load, and finds the loops equal. An append wa
 
 At 25,000/s nothing is batched: each append has its own entry, and the loops sleep 37,000 times a second. Frontends take 1.1 cores there. The burst of new connections starts them, and
 they never stop, because a shard that batches less than it could is 70 to 85% busy at any rate, which the balancer takes for a lack of room.
+
+## After the changes
+
+[The design](../design/busy-nodes.md) has each change. **Shared machine, alternating runs of 3 s after 2 s of warm-up, with verified histories.** No bisection was run, so the rate at p99 <= 10 ms is **not measured**:
+on that machine no build has such a p99 at 314,000/s, not even 1.5.0, which has it on a quiet one.
+
+| Four cores a node, every run | 1.5.0 | 1.6.0 | `04782c75` before its rebase |
+|---|---|---|---|
+| 25,000/s: cores | 4.1, 4.1, 4.2 | 5.3, 5.4, 5.3 | 3.9, 4.1, 4.1 |
+| p50, ms | 1.9, 1.7, 1.6 | 1.4, 1.3, 1.7 | 1.2, 1.2, 1.2 |
+| 314,000/s: cores | 9.0, 9.1, 9.1 | 10.2, 10.2, 10.1 | 9.1, 9.2, 9.5 |
+| p50, ms | 8.7, 10.0, 10.8 | 8.0, 5.9, 5.1 | 3.5, 4.4, 6.3 |
+| p99, ms | 26, 31, 38 | 27, 35, 24 | 14, 30, 23 |
+| 480,000/s: p50; p99, ms | 26; 147 | 14; 47 | **17; 56** |
+| Closed loop, five in flight, thousands/s | 351 | 509 | **441** |
+
+The last two rows are the cost of one shard. `shard_count = 2` had 483,000/s in a run in which 1.6.0 had 477,000.
+
+| Two cores a node, runs of 2 s | 1.6.0 | The same build |
+|---|---|---|
+| `latency`: p50, ms | 1.38, 1.22 | 1.15, 1.07 |
+| Cores | 1.87, 1.86 | **1.98, 1.98** |
+| `fan-out` with 100 consumers: p99, ms | 7.5, 7.2 | 6.6, 4.9 |
+| `capacity`, thousands/s | 507, 437 | 590, 540 |
+| `batched`, millions/s | 3.09, 2.76 | 3.29, 2.92 |
+
+That build has all other changes since 1.6.0, so these differences are not all from this work. The added CPU of `latency` was not traced.
+
+At 300,000/s with one shard, the mean append now spends 0.44 + 0.49 ms between the loops, 0.37 in admission, 0.37 + 0.46 in Prepare and PrepareOk, 1.6 in a WAL, and 2.7 from its entry to the commit (one run).
+
+## What stands in the way of 480,000/s
+
+- **Sockets.** A request costs 16.5 us in its loop, and each connection carries one every 8 ms, so none share a system call. At 480,000/s that is 2.6 of a node's four cores, and the segment threads take 0.2.
+- **The shard.** At that rate it is running or runnable for 95% of the time. With two shards, the three nodes used 11.2 of their twelve cores.
+- **The scheduler.** Four loops and the segment threads share four cores, and each loop is runnable but not running for 6 to 10% of the time.
+
+At 25,000/s the remaining CPU buys latency: without its frontend, a node's shard batches more, and the cluster takes 2.7 cores at a p50 of 2.4 ms.
