@@ -79,6 +79,8 @@ struct ReplicaContext {
   TransferStatistics statistics;
   // The sum of vsr::Replica::get_staged_size.
   std::size_t staged_size = 0;
+  // The sum of the entries that primaries keep for absent members beyond their shares.
+  std::size_t retained_size = 0;
   // Until this time, backups take turns with the primaries at the limit of the WAL queue.
   MonotonicTime shared_queue_end_time = MonotonicTime::min();
 };

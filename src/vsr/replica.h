@@ -145,7 +145,11 @@ class Replica {
   std::size_t get_cache_size() const;
   // That of the entries in memory that are not part of the log.
   std::size_t get_staged_size() const { return staged_.get_size(); }
-  void trim_cache(std::size_t max_size);
+  // A primary keeps the entries that a member lacks up to kUnreplicatedSizeFactor * max_size, or up
+  // to max_backlog_size while it has all of them. Returns false if it has left entries for the next
+  // call.
+  bool trim_cache(std::size_t max_size, std::size_t max_backlog_size = 0);
+  static constexpr std::size_t kUnreplicatedSizeFactor = 4;
   // Lets the caller choose when the entries are freed. Only the destructor may follow.
   Log take_log() { return std::move(log_); }
   // Names a durable checkpoint file of applied state in the next Effects::write_state.
@@ -557,6 +561,8 @@ class Replica {
   Op commit_;
   Op applied_;
   Op replicated_op_;
+  // A member lacked the last entry that trim_cache has dropped.
+  bool has_incomplete_backlog_ = false;
   AppliedState applied_state_;
   format::CheckpointId checkpoint_;
   // The op of the last checkpoint that replaced the log.

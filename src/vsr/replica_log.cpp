@@ -129,19 +129,23 @@ std::size_t Replica::get_cache_size() const {
   return log_.get_position(applied_) - log_.get_position(log_.get_base_op());
 }
 
-void Replica::trim_cache(std::size_t max_size) {
+bool Replica::trim_cache(std::size_t max_size, std::size_t max_backlog_size) {
   // Freeing the thousands of entries that a peer has needed would stall the event loop.
   constexpr std::uint64_t kMinStepCount = 32;
   const std::uint64_t max_count = kMinStepCount + ((applied_ - log_.get_base_op()) / 32);
-  const Op last_op = std::min({applied_, get_durable_op(), log_.get_base_op() + max_count});
-  while (log_.get_base_op() < last_op && get_cache_size() > max_size) {
+  const Op last_op = std::min(applied_, get_durable_op());
+  for (std::uint64_t count = 0; log_.get_base_op() < last_op && get_cache_size() > max_size;
+       ++count) {
     // A member that is being upgraded would otherwise need a state transfer.
-    constexpr std::size_t kUnreplicatedSizeFactor = 4;
-    if (log_.get_base_op() >= replicated_op_ && is_primary() &&
-        get_cache_size() <= kUnreplicatedSizeFactor * max_size)
+    const bool is_needed = log_.get_base_op() >= replicated_op_ && is_primary();
+    if (is_needed && (get_cache_size() <= kUnreplicatedSizeFactor * max_size ||
+                      (get_cache_size() <= max_backlog_size && !has_incomplete_backlog_)))
       break;
+    if (count == max_count) return false;
+    has_incomplete_backlog_ = is_needed;
     log_.trim_first_entry();
   }
+  return true;
 }
 
 void Replica::record_checkpoint(const format::CheckpointId& checkpoint, MonotonicTime now) {

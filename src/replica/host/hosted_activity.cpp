@@ -66,8 +66,8 @@ void HostedReplica::activate_replica() {
 
 bool HostedReplica::deactivate_replica() {
   is_active_ = !replica_.is_quiescent() || is_transferring() || is_suspended_ ||
-               cache_pin_deadline_ || !admission_.get_requests().empty() ||
-               proposals_.has_waiting_barriers();
+               cache_pin_deadline_ || has_untrimmed_entries_ ||
+               !admission_.get_requests().empty() || proposals_.has_waiting_barriers();
   return !is_active_;
 }
 

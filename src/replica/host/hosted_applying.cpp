@@ -8,6 +8,10 @@ namespace vrlog::replica {
 namespace {
 
 constexpr std::size_t kPinnedCacheFactor = 4;
+// A primary keeps a member's backlog up to entry_cache_size / kRetainedSizeDivisor, while the
+// excess of all primaries over their own limits is below kRetainedSizeFactor * entry_cache_size.
+constexpr std::size_t kRetainedSizeDivisor = 32;
+constexpr std::size_t kRetainedSizeFactor = 4;
 // Applying this many entries takes about as long as visiting one replica of a batch.
 constexpr std::size_t kAppliedEntriesPerReplica = 8;
 
@@ -133,8 +137,21 @@ void HostedReplica::apply_entries() {
   }
   if (is_leading() && !is_sealed() && replica_.get_replicated_op() >= replica_.get_applied_id().op)
     machine_->handle_full_replication();
-  replica_.trim_cache(cache_pin_deadline_ ? kPinnedCacheFactor * context_.options.entry_cache_size
-                                          : context_.entry_cache_share);
+  trim_entry_cache();
+}
+
+// Among thousands of replicas a share holds a few entries, and a state transfer of a short backlog
+// costs far more than its entries do. See journal/design/dense-rolls.md.
+void HostedReplica::trim_entry_cache() {
+  const std::size_t total_size = context_.options.entry_cache_size;
+  const std::size_t max_size =
+      cache_pin_deadline_ ? kPinnedCacheFactor * total_size : context_.entry_cache_share;
+  const std::size_t own_size = vsr::Replica::kUnreplicatedSizeFactor * max_size;
+  const bool may_retain = context_.retained_size < kRetainedSizeFactor * total_size;
+  has_untrimmed_entries_ =
+      !replica_.trim_cache(max_size, may_retain ? total_size / kRetainedSizeDivisor : 0);
+  const std::size_t size = replica_.get_cache_size();
+  report_retained_size(is_closed() ? 0 : size - std::min(size, own_size));
 }
 
 }  // namespace vrlog::replica

@@ -63,6 +63,7 @@ void HostedReplica::close_replica() {
   lifecycle_ = Lifecycle::kClosed;
   if (is_leading()) stop_leading();
   report_staged_size(0);
+  report_retained_size(0);
   admission_.set_location({});
   admission_.answer_probes();
   proposals_.abandon_proposals();

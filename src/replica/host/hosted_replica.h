@@ -235,7 +235,11 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   void report_staged_size(std::size_t size) {
     context_.staged_size += size - std::exchange(reported_staged_size_, size);
   }
+  void report_retained_size(std::size_t size) {
+    context_.retained_size += size - std::exchange(reported_retained_size_, size);
+  }
   void apply_entries();
+  void trim_entry_cache();
   bool can_start_leading() const;
   bool skip_lost_leader_epochs();
   void stop_leading();
@@ -285,6 +289,8 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   std::set<NodeId> fenced_nodes_;
   // This replica's part of ReplicaContext::staged_size.
   std::size_t reported_staged_size_ = 0;
+  std::size_t reported_retained_size_ = 0;
+  bool has_untrimmed_entries_ = false;
   std::uint32_t period_count_ = 0;
   // ReplicaContext::liveness_generation at the last tick.
   std::uint32_t liveness_generation_ = context_.liveness_generation;
