@@ -80,7 +80,9 @@ void StateTransfer::read_chunk() {
                                    import_chunk(std::move(reply));
                                  }));
   };
-  select_limiter().acquire_permit(lifetime_.guard_callback(on_acquired), remaining_chunk_count_);
+  // The donor keeps the entries that follow its snapshot only for a few seconds.
+  select_limiter().acquire_permit(lifetime_.guard_callback(on_acquired),
+                                  snapshot_ ? -1 : remaining_chunk_count_);
 }
 
 void StateTransfer::import_chunk(ReadRecords::Reply reply) {
