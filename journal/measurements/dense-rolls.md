@@ -1,6 +1,6 @@
 # Where the time of a dense roll goes
 
-Four nodes with two cores and 10,050 replicas each, one topic of 13,400 partitions, 40,000 records/s of mixed sizes, and a tailing consumer. The client is the generator's own,
+Four nodes with two cores each in three racks, so that the upgraded node has 13,400 replicas and the restarted one 6,700. One topic of 13,400 partitions, 40,000 records/s of mixed sizes, and a tailing consumer. The client is the generator's own,
 as in `dense-native`. Every figure is **one run on a shared machine**: compilers used the idle cores and the disk, and the serving shards were 80 to 100% busy with no event.
 A temporary patch logged each loop's iterations, appends and writes every 100 ms, and `perf` sampled all cores. librdkafka is absent from the tables: on four cores it
 was seconds behind at 8,000 records/s with no event, while no append took 20 ms on the server.
@@ -15,7 +15,7 @@ active, on tmpfs; there the client sent one record in a request and fell behind.
 | Preflight and permit | 2.8 | 1.8 | |
 | Drain of 3,350 primaries | 3.5; 5.5; 5.8 | 5.0; 6.5; 6.6 | The sweep shares 6% of a busy loop with a scan that checks every 5 ms whether it has ended. |
 | Close and boot, until | 11.2 | 11.0 | Closing takes 2 s, a third of it in waking threads for empty disk queues. The boot takes 3 s: a quarter for the WAL, a fifth for listing directories. |
-| Rejoin of 10,050 replicas | By 17 | By 45 | State transfers |
+| Rejoin of 13,400 replicas | By 17 | By 45 | State transfers |
 | State transfers: count; times | 268; 14.9; 15.4; 17.2 | **3,976**; 36; 41; 45 | A replica's share of the entry cache is a few KiB, and the node was absent for 5 s. |
 | Clients pass to the successor | 16.2 | 16.6 | At the timeout of 5 s. Some group is always changing its view, because the primaries are returning already. |
 | Return of the primaries | 16.6; 19.6; 22.6 | 19.4; 37.8; 48.8 | It starts 2 s after the boot, on a successor whose iterations take 10 to 70 ms. |

@@ -3,6 +3,8 @@
 #include "io/running_clock.h"
 #include "replica/checkpoint/snapshot_scheduler.h"
 #include "replica/options.h"
+#include "replica/schedule/rejoin_tracker.h"
+#include "replica/schedule/return_pacer.h"
 #include "replica/settings_barrier.h"
 #include "replica/statistics.h"
 #include "replica/transfer/replica_caller.h"
@@ -33,7 +35,8 @@ class ReplicaOwner {
   virtual void reconcile_primary(GroupId group) = 0;
   // Must call continue_replay on the group's replica in a background job.
   virtual void schedule_background_advance(GroupId group) = 0;
-  // Whether node has connected so recently that some replicas have not contacted it yet.
+  // Whether node has connected so recently that some replicas have not contacted it yet, or
+  // ReplicaContext::rejoins has groups for it.
   virtual bool is_peer_rejoining(NodeId node) const = 0;
   // Whether the group's replica has damaged records that another member may still supply. It sends
   // no event to the replica inside the call.
@@ -63,8 +66,8 @@ struct ReplicaContext {
   // Each tick of the shard reads it, so it also runs for the replicas that get none.
   io::RunningClock running_clock{loop, 3 * options.replica.get_quiescent_interval()};
   SnapshotScheduler snapshots{loop};
-  // Paces the handovers to preferred primaries.
-  Pacer handovers;
+  ReturnPacer handovers;
+  RejoinTracker rejoins;
   // The running replicas, as of the last tick.
   std::size_t replica_count = 0;
   // Counts the failures and returns of nodes. A replica that has missed one takes a tick first.

@@ -49,7 +49,7 @@ std::vector<format::Member> choose_members(const std::vector<NodeId>& nodes,
 }
 
 std::size_t count_members(const std::vector<vsr::ReplicaProgress>& progress,
-                          bool vsr::ReplicaProgress::* flag) {
+                          bool vsr::ReplicaProgress::*flag) {
   return std::ranges::count_if(
       progress, [&](const vsr::ReplicaProgress& peer) { return peer.is_voting && peer.*flag; });
 }
@@ -73,6 +73,7 @@ void PrimaryReconciler::reconcile_group(const control::ClusterMetadata& metadata
                                         const control::LeaderInfo* known_leader,
                                         MonotonicTime now) {
   idle_duration_ = Duration::max();
+  node_count_ = metadata.nodes.size();
   const Progress progress = replica_.get_protocol().get_progress();
   const bool lacks_majority = count_members(progress, &vsr::ReplicaProgress::is_reachable) <
                               replica_.get_protocol().get_membership().get_majority_size();
@@ -83,6 +84,7 @@ void PrimaryReconciler::reconcile_group(const control::ClusterMetadata& metadata
   const control::Assignment* assignment = metadata.find_assignment(group);
   if (assignment == nullptr || assignment->target_nodes.empty()) return;
   reconcile_digests(metadata, progress, now);
+  track_rejoin(progress, now);
   if (assignment->membership != replica_.get_protocol().get_membership()) limit_idle_duration();
   if (is_assigned_epoch_lost(*assignment)) {
     propose_members(replica_.get_protocol().get_membership().members);
@@ -106,8 +108,7 @@ void PrimaryReconciler::reconcile_group(const control::ClusterMetadata& metadata
       !summary.permit_holders.empty()) {
     return reconcile_primary(nullptr, progress, {}, now);
   }
-  const Duration step_duration = replica::get_time_per_replica(context_.replica_count) *
-                                 static_cast<std::int64_t>(context_.replica_count);
+  const Duration step_duration = replica::get_step_duration(context_.replica_count);
   const Duration extra_delay =
       group == kControlGroup ? (20ms * std::ssize(metadata.nodes)) + step_duration : 0ms;
   reconcile_primary(metadata.find_node(assignment->target_nodes.front()), progress,
@@ -271,6 +272,16 @@ bool PrimaryReconciler::are_all_members_caught_up(const Progress& progress) cons
          replica_.get_protocol().get_membership().members.size();
 }
 
+void PrimaryReconciler::track_rejoin(const Progress& progress, MonotonicTime now) {
+  const bool awaits_digests =
+      digest_state_ == DigestState::kPending && are_all_members_caught_up(progress);
+  rejoin_permit_.reset();
+  for (const vsr::ReplicaProgress& peer : progress) {
+    if (!rejoin_permit_ && peer.is_voting && (awaits_digests || !peer.is_caught_up))
+      rejoin_permit_ = context_.rejoins.track_group(peer.identity.node, now);
+  }
+}
+
 // A roll continues without a member for as long as the others are more than a majority.
 bool PrimaryReconciler::can_compare_digests(const Progress& progress) const {
   return are_all_members_caught_up(progress) ||
@@ -401,10 +412,8 @@ void PrimaryReconciler::reconcile_primary(const control::NodeInfo* preferred,
       wait_until(now + kPollInterval - (now.time_since_epoch() % kPollInterval), now);
       return;
     }
-    // After an upgrade, a shard returns up to a sixth of its groups.
-    const Duration spacing = 6 * replica::get_time_per_replica(context_.replica_count);
-    constexpr int kBatchSize = 12;
-    reserved_handover_time_ = context_.handovers.reserve_time(now, spacing, kBatchSize * spacing);
+    reserved_handover_time_ =
+        context_.handovers.reserve_time(now, preferred->id, context_.replica_count, node_count_);
   }
   if (!wait_until(*reserved_handover_time_, now)) return;
   if (replica_.is_leading()) replica_.get_machine().prepare_handover();

@@ -47,6 +47,7 @@ class PrimaryReconciler {
                          MonotonicTime now);
   void adopt_matching_digest(const Progress& progress, MonotonicTime now);
   bool are_all_members_caught_up(const Progress& progress) const;
+  void track_rejoin(const Progress& progress, MonotonicTime now);
   bool can_compare_digests(const Progress& progress) const;
   bool needs_digests(const Progress& progress) const;
   control::DigestState get_reported_digest_state(const Progress& progress) const;
@@ -66,6 +67,10 @@ class PrimaryReconciler {
   std::optional<MonotonicTime> isolated_since_;
   std::optional<MonotonicTime> preferred_ready_since_;
   std::optional<MonotonicTime> reserved_handover_time_;
+  // Of the cluster, at the last call of reconcile_group.
+  std::size_t node_count_ = 0;
+  // See RejoinTracker::track_group.
+  Permit rejoin_permit_;
   // The earliest call of reconcile_group that was requested from the owner.
   MonotonicTime scheduled_time_ = MonotonicTime::min();
   // The last node that was passed to prepare_handover.

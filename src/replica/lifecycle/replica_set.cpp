@@ -118,6 +118,10 @@ void ReplicaSet::handle_peer_connected(NodeId node) {
       if (replica.is_leading()) schedule_reconciliation(group, now + kCatchUpDelay);
     });
   };
+  constexpr std::int64_t kMaxRejoinStepCount = 5;
+  context_.rejoins.start_rejoin(node,
+                                context_.loop.get_monotonic_time() +
+                                    (kMaxRejoinStepCount * get_step_duration(running_.size())));
   // The backlog of a busy group would soon exceed its entry cache.
   get_peer_sweep(node).start_sweep(send_connection, 1,
                                    list_busy_groups(1, [](const HostedReplica&) { return true; }));
@@ -125,7 +129,8 @@ void ReplicaSet::handle_peer_connected(NodeId node) {
 
 bool ReplicaSet::is_peer_rejoining(NodeId node) const {
   const auto sweep = peer_sweeps_.find(node);
-  return sweep != peer_sweeps_.end() && sweep->second.is_running();
+  return (sweep != peer_sweeps_.end() && sweep->second.is_running()) ||
+         context_.rejoins.has_pending_groups(node, context_.loop.get_monotonic_time());
 }
 
 void ReplicaSet::handle_peer_reset(NodeId node) {

@@ -16,6 +16,10 @@ constexpr Duration get_time_per_replica(std::size_t replica_count) {
                               100us, 375us);
 }
 
+constexpr Duration get_step_duration(std::size_t replica_count) {
+  return get_time_per_replica(replica_count) * static_cast<std::int64_t>(replica_count);
+}
+
 // Assigns start times to operations. Those of one batch get the same time, so that they share their
 // writes and messages.
 class Pacer {
