@@ -3,7 +3,11 @@
 namespace vrlog::node {
 namespace {
 
-constexpr Duration kPollInterval = 5ms;
+// A poll can visit thousands of replicas, and competes with the work for which it waits. The
+// interval is therefore a fraction of the time since the first poll.
+constexpr Duration kMinPollInterval = 5ms;
+constexpr Duration kMaxPollInterval = 100ms;
+constexpr int kPollIntervalDivisor = 16;
 
 }  // namespace
 
@@ -11,6 +15,7 @@ void ConditionWaiter::wait_until(Condition condition, Duration timeout,
                                  Function<void(Result<>)> on_done) {
   const auto wait =
       waits_.insert(waits_.end(), {.condition = std::move(condition),
+                                   .start_time = shards_.loop.get_monotonic_time(),
                                    .deadline = shards_.loop.get_monotonic_time() + timeout,
                                    .on_done = std::move(on_done)});
   wait->timer = shards_.loop.create_timer([this, wait] { poll_shards(wait); });
@@ -20,8 +25,12 @@ void ConditionWaiter::wait_until(Condition condition, Duration timeout,
 void ConditionWaiter::poll_shards(std::list<Wait>::iterator wait) {
   auto handle_reasons = [this, wait](std::vector<std::string> reasons) {
     std::erase(reasons, "");
-    if (!reasons.empty() && shards_.loop.get_monotonic_time() < wait->deadline) {
-      wait->timer->start_timer(kPollInterval);
+    if (const MonotonicTime now = shards_.loop.get_monotonic_time();
+        !reasons.empty() && now < wait->deadline) {
+      const Duration max_interval = std::min(kMaxPollInterval, wait->deadline - now);
+      wait->timer->start_timer(
+          std::max(kMinPollInterval,
+                   std::min((now - wait->start_time) / kPollIntervalDivisor, max_interval)));
       return;
     }
     Function<void(Result<>)> on_done = std::move(wait->on_done);

@@ -21,6 +21,7 @@ class ConditionWaiter {
  private:
   struct Wait {
     Condition condition;
+    MonotonicTime start_time;
     MonotonicTime deadline;
     Function<void(Result<>)> on_done;
     std::unique_ptr<io::Timer> timer;
