@@ -115,7 +115,10 @@ void Checkpointer::start_final_checkpoint(bool is_urgent) {
   // The checkpoint of one of many replicas takes more CPU than the replay of its share of the WAL,
   // and takes it from the process that serves the clients.
   constexpr std::size_t kMaxReplicaCount = 256;
-  if (context_.replica_count > kMaxReplicaCount || is_replay_cheaper()) return;
+  // A few busy replicas can have most of the WAL, and its replay would fill the write buffer.
+  constexpr std::uint64_t kBusyWalDivisor = 1024;
+  const bool is_busy = unsaved_command_size_ > context_.options.storage.wal_size / kBusyWalDivisor;
+  if ((context_.replica_count > kMaxReplicaCount && !is_busy) || is_replay_cheaper()) return;
   if (is_urgent) return request_checkpoint();
   schedule_checkpoint();
 }
