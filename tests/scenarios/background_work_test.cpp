@@ -44,6 +44,22 @@ TEST(BackgroundWork, RestartedNodeRejoinsThroughDeferredHeartbeats) {
     EXPECT_EQ(cluster.retry_request(3, make_append("first", "wide", index)).base_offset, 0);
 }
 
+TEST(BackgroundWork, CreatesAndPurgesLargeTopicInSteps) {
+  FaultCluster cluster(make_options());
+  const std::uint64_t founding_count = get_probe_counts().at("node.founding_deferred");
+  cluster.create_topic("wide", std::vector<NodeIds>(kPartitionCount, {1, 2, 3}));
+  EXPECT_GT(get_probe_counts().at("node.founding_deferred") - founding_count, 2 * kPartitionCount);
+  for (int index = 0; index < kPartitionCount; ++index)
+    EXPECT_EQ(cluster.retry_request(1, make_append("first", "wide", index)).base_offset, 0);
+
+  const std::uint64_t purge_count = get_probe_counts().at("node.purge_deferred");
+  const std::uint64_t removal_count = get_probe_counts().at("node.replica_removed");
+  cluster.call_admin(1, "topic.delete", {{"name", "wide"}, {"purge", true}});
+  cluster.wait_until_idle();
+  EXPECT_GT(get_probe_counts().at("node.purge_deferred") - purge_count, 2 * kPartitionCount);
+  EXPECT_EQ(get_probe_counts().at("node.replica_removed") - removal_count, 3 * kPartitionCount);
+}
+
 TEST(BackgroundWork, RestartOfNodeWakesOnlyItsGroups) {
   FaultClusterOptions options;
   options.node_count = 6;

@@ -143,7 +143,7 @@ bool AssignmentFollower::is_excluded_from_leading() const {
 }
 
 bool AssignmentFollower::begin_founding() {
-  if (founding_proof_.covers_version(metadata_->version)) return true;
+  if (is_founding_proven()) return true;
   founding_proof_.begin_unproven_founding();
   return false;
 }

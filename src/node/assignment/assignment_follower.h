@@ -66,6 +66,9 @@ class AssignmentFollower final : replica::AssignmentSource {
     return founding_proof_.is_replica_lost(group);
   }
   bool begin_founding() override;
+  bool is_founding_proven() const override {
+    return founding_proof_.covers_version(metadata_->version);
+  }
   void end_unproven_founding() override { founding_proof_.end_unproven_founding(); }
   void record_removal() override { founding_proof_.record_removal(metadata_->version); }
   void report_problems(std::map<GroupId, replica::ProblemReport> changes) override;

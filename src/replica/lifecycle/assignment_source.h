@@ -69,6 +69,8 @@ class AssignmentSource {
   // end_unproven_founding must follow once its record is durable.
   virtual bool begin_founding() = 0;
   virtual void end_unproven_founding() = 0;
+  // What begin_founding would return.
+  virtual bool is_founding_proven() const = 0;
   // Precedes the removal of a replica that the present metadata no longer needs.
   virtual void record_removal() = 0;
 

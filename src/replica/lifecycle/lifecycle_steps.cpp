@@ -112,6 +112,12 @@ void ReplicaSet::perform_step(GroupId group, const LifecycleStep& step) {
 }
 
 void ReplicaSet::perform(GroupId group, step::Found step) {
+  // A later founding could get a proof that a rolled-back disk must not have for this replica.
+  if (is_window_full(creations_) && source_.is_founding_proven()) {
+    hit_probe<"node.founding_deferred">();
+    slots_[group].state = SlotState::kChanging;
+    return creations_.waiting_groups.push_back(group);
+  }
   if (step.is_late) hit_probe<"node.late_founder_created">();
   create_replica(vsr::make_founder_state(
       group, get_founder(group), *get_assignment_facts(group).membership, step.format_version));
@@ -193,6 +199,15 @@ void ReplicaSet::perform(GroupId group, step::Archive step) {
 
 void ReplicaSet::perform(GroupId group, step::Delete step) {
   if (step.should_create_learner) return create_learner(group);
+  if (HostedReplica* replica = find_replica(group);
+      replica != nullptr && step.proof.get_reason() == DeletionReason::kTopicPurged &&
+      is_window_full(deletions_)) {
+    hit_probe<"node.purge_deferred">();
+    replica->stop_admitting();
+    replica->set_deleted(true);
+    return deletions_.waiting_groups.push_back(group);
+  }
+  ++deletions_.running_count;
   source_.record_removal();
   close_replica(group, [this, group, proof = step.proof] {
     if (is_closing_) return;
@@ -200,8 +215,27 @@ void ReplicaSet::perform(GroupId group, step::Delete step) {
       hit_probe<"node.replica_removed">();
       log_info("event=replica_removed group={}", group);
       reconcile_removed_replica(group);
+      finish_deletion();
     });
   });
+}
+
+void ReplicaSet::finish_creation() {
+  --creations_.running_count;
+  while (!creations_.waiting_groups.empty() && !is_window_full(creations_)) {
+    const GroupId group = creations_.waiting_groups.front();
+    creations_.waiting_groups.pop_front();
+    reconcile_removed_replica(group);
+  }
+}
+
+void ReplicaSet::finish_deletion() {
+  --deletions_.running_count;
+  while (!deletions_.waiting_groups.empty() && !is_window_full(deletions_)) {
+    const GroupId group = deletions_.waiting_groups.front();
+    deletions_.waiting_groups.pop_front();
+    if (slots_.contains(group)) reconcile_replica(group);
+  }
 }
 
 void ReplicaSet::delete_copy(GroupId group, DeletionProof proof, Task on_deleted) {

@@ -104,12 +104,14 @@ void ReplicaSet::create_replica(const format::DurableState& state,
   slots_[state.group].state = SlotState::kChanging;
   // A learner has a new incarnation, which cannot have acted before.
   const bool is_fresh = !state.membership.contains(state.identity) || source_.begin_founding();
+  ++creations_.running_count;
   store_.create_replica(state, [this, state, is_fresh, checkpoint = std::move(checkpoint)] {
     if (!is_fresh) source_.end_unproven_founding();
     if (is_closing_) return;
     log_info("event=replica_created group={} incarnation={:x}", state.group,
              state.identity.incarnation);
     open_and_start_replica({.durable = state, .is_new = true, .is_fresh = is_fresh}, checkpoint);
+    finish_creation();
   });
   if (is_fresh)
     store_.witness_replica(state.group, {.fresh_incarnation = state.identity.incarnation});

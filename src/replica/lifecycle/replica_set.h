@@ -186,6 +186,16 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
 
   static constexpr std::int64_t kFailoverSweepSpeedup = 2;
 
+  static constexpr std::size_t kBatchesPerWindow = 4;
+
+  // Limits the creations or deletions in progress. Those of a large topic would otherwise pass each
+  // of their stages in one iteration of the event loop.
+  struct StepWindow {
+    std::size_t running_count = 0;
+    // Their step is planned again when a running one has ended.
+    std::deque<GroupId> waiting_groups;
+  };
+
   struct RunningReplica {
     HostedReplica* replica = nullptr;
     ReplicaSlot* slot = nullptr;
@@ -287,6 +297,11 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   void perform(GroupId group, step::Reincarnate step);
   void perform(GroupId group, step::Archive step);
   void perform(GroupId group, step::Delete step);
+  bool is_window_full(const StepWindow& window) const {
+    return window.running_count >= kBatchesPerWindow * batch_size_;
+  }
+  void finish_creation();
+  void finish_deletion();
   format::Member get_founder(GroupId group) const;
   void create_learner(GroupId group);
   UnusableSegments& get_unusable_segments(GroupId group);
@@ -325,6 +340,9 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   HeartbeatBacklog backlog_{context_.loop, batch_size_,
                             std::bind_front(&ReplicaSet::deliver_heartbeat, this)};
   ActivityRanking activity_;
+  // A deletion may have to free the space for which a creation waits.
+  StepWindow creations_;
+  StepWindow deletions_;
   GroupTimers reconciliation_timers_{context_.loop,
                                      [this](GroupId group) { reconcile_primary(group); }};
   std::map<NodeId, GroupSweep> peer_sweeps_;
