@@ -49,7 +49,7 @@ std::vector<format::Member> choose_members(const std::vector<NodeId>& nodes,
 }
 
 std::size_t count_members(const std::vector<vsr::ReplicaProgress>& progress,
-                          bool vsr::ReplicaProgress::*flag) {
+                          bool vsr::ReplicaProgress::* flag) {
   return std::ranges::count_if(
       progress, [&](const vsr::ReplicaProgress& peer) { return peer.is_voting && peer.*flag; });
 }
