@@ -8,5 +8,7 @@
   The first handover did have a hint, but it named the interim primary, so the consumer opened a connection there and came back at its next Metadata response.
 - **Fix:** the error names the leader that Metadata names, which can be the answering or the upgrading node, with the new epoch. Kafka also names itself there.
 - **Test:** `EpochValidation.FencedFetchNamesTheLeaderOfMetadataWithTheNewEpoch`.
+- **Gain alone:** in three alternating runs of two rolls each (12 nodes with TLS, shared machine), the consumer's longest stall was 541, 87, 46, 113, 549 and 145 ms before, and
+  23, 35, 29, 40, 25 and 60 ms after. The producer's was 20 to 46 ms in all. The builds also differ in unrelated commits of the same hour.
 - **Cost:** none measured. A consumer still needs three more round trips than a producer at each change of the epoch: the error, the validation and the next Fetch.
   Clients below Fetch 16, such as librdkafka before 2.5, get no hint and can still back off.
