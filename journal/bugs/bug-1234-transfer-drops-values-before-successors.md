@@ -11,4 +11,5 @@ The fix of [4201](bug-4201-transfer-needs-second-copy.md) caused it. 1.6.0 keeps
   `ReturningMember.NeedsNoSpaceForASecondCopy` keeps its limit, and now runs on a nearly full disk: on an empty one it asserted this bug.
 - **Cost:** with enough space, a transfer holds two copies of a partition. It syncs its segments first, and makes one more call if it replaces them. Salvage from the old records can restore a key
   whose tombstone has expired meanwhile, which `has_mixed_revisions` reports.
+- **It caused** bugs [1240](bug-1240-kept-copy-ends-undo-delay.md) and [1241](bug-1241-salvage-prefers-segment-without-marker.md).
 - **Left:** a replica without its checkpoint does not know its revision. It supplies its oldest files first, and is reported only by `has_mixed_revisions`.

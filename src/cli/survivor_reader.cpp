@@ -20,6 +20,18 @@ Json format_ranges(const OffsetRanges& ranges) {
   return items;
 }
 
+// A survivor clears the transactional bit of a batch that its range files show to be committed.
+bool is_same_batch(Bytes left, Bytes right) {
+  namespace field = storage::batch_field;
+  const auto get_attributes = [](Bytes batch) {
+    return field::Attributes::load(batch.data()) | unsigned{storage::kTransactionalBit};
+  };
+  return get_attributes(left) == get_attributes(right) &&
+         std::ranges::equal(left.first(field::Magic::kEnd), right.first(field::Magic::kEnd)) &&
+         std::ranges::equal(left.subspan(field::Attributes::kEnd),
+                            right.subspan(field::Attributes::kEnd));
+}
+
 }  // namespace
 
 Result<> SurvivorReader::find_survivors(std::optional<std::int64_t> only_node_id) {
@@ -68,7 +80,7 @@ Result<> SurvivorReader::compare_batches(Offset offset) {
       continue;
     const Buffer bytes = read.batches.slice(0, batch->get_size());
     if (!first) first.emplace(node_id, bytes);
-    if (first->second == bytes) continue;
+    if (is_same_batch(first->second, bytes)) continue;
     return make_error(ErrorCode::kFailedPrecondition,
                       "nodes {} and {} have committed different records at offset={}; copy each "
                       "history with --from-node",

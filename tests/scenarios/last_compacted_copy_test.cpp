@@ -4,6 +4,7 @@
 
 #include "compaction_cluster.h"
 #include "known_bug.h"
+#include "storage/space_monitor.h"
 
 namespace vrlog::control {
 namespace {
@@ -105,6 +106,41 @@ class LastCompactedCopy : public Compaction {
 class ReturningMember : public LastCompactedCopy, public testing::WithParamInterface<int> {
  protected:
   ReturningMember() : LastCompactedCopy(GetParam()) {}
+
+  static std::uint64_t get_nearly_full_threshold() {
+    const FaultClusterOptions options = make_paused_options(0);
+    return storage::get_nearly_full_threshold(options.node_options.storage, 1);
+  }
+
+  // Stops node 3 before passes that replace its files. Returns the size of the larger copy.
+  std::uint64_t miss_passes() {
+    append_table();
+    compact_table();
+    cluster.stop_nodes({3});
+    for (int index = 1; index < kKeyCount; index += 2)
+      append_texts(1, {fmt::format("key{}={}", index, make_filler(500, 2000 + index))});
+    cluster.run_for(10s);
+    append_texts(1, {"last=2"});
+    cluster.run_for(10s);
+    return std::max(measure_record_files(1), measure_record_files(3));
+  }
+
+  // Node 3 returns with available_size, and exceeds copy_size by less than one range file.
+  void expect_single_copy(std::uint64_t copy_size, std::uint64_t available_size) {
+    cluster.get_files(3).set_capacity(cluster.get_files(3).get_used_bytes() + available_size);
+    std::uint64_t peak_size = 0;
+    cluster.start_nodes({3});
+    std::ignore = cluster.world.run_until(
+        [&] {
+          std::uint64_t file_size = 0;
+          for (const auto& [path, bytes] : read_range_files(3)) file_size += bytes.size();
+          peak_size = std::max(peak_size, file_size);
+          return false;
+        },
+        5s);
+    EXPECT_LT(peak_size, copy_size + 4096);
+    expect_identical_files({1, 2, 3});
+  }
 };
 
 // Bug 1202.
@@ -147,28 +183,20 @@ TEST_P(ReturningMember, LosesNoRecordThatEveryBackupHolds) {
 
 // Bug 4201.
 TEST_P(ReturningMember, NeedsNoSpaceForASecondCopy) {
-  append_table();
-  compact_table();
-  cluster.stop_nodes({3});
-  for (int index = 1; index < kKeyCount; index += 2)
-    append_texts(1, {fmt::format("key{}={}", index, make_filler(500, 2000 + index))});
-  cluster.run_for(10s);
-  append_texts(1, {"last=2"});
-  cluster.run_for(10s);
-  const std::uint64_t size = std::max(measure_record_files(1), measure_record_files(3));
-  cluster.get_files(3).set_capacity(cluster.get_files(3).get_used_bytes() + kNearlyFullSize);
-  std::uint64_t peak_size = 0;
-  cluster.start_nodes({3});
-  std::ignore = cluster.world.run_until(
-      [&] {
-        std::uint64_t file_size = 0;
-        for (const auto& [path, bytes] : read_range_files(3)) file_size += bytes.size();
-        peak_size = std::max(peak_size, file_size);
-        return false;
-      },
-      5s);
-  EXPECT_LT(peak_size, size + 4096);
-  expect_identical_files({1, 2, 3});
+  const std::uint64_t copy_size = miss_passes();
+  expect_single_copy(copy_size, kNearlyFullSize);
+}
+
+// Bug 1240.
+TEST_P(ReturningMember, NeedsNoSpaceForASecondCopyThatWouldMakeItsDiskNearlyFull) {
+  const std::uint64_t copy_size = miss_passes();
+  expect_single_copy(copy_size, get_nearly_full_threshold() + (3 * copy_size / 4));
+}
+
+// Bug 1240. Appends and other transfers use the same disk.
+TEST_P(ReturningMember, NeedsNoSpaceForASecondCopyWellAboveNearlyFull) {
+  const std::uint64_t copy_size = miss_passes();
+  expect_single_copy(copy_size, 3 * get_nearly_full_threshold() / 2);
 }
 
 INSTANTIATE_TEST_SUITE_P(EntryCacheSizes, ReturningMember, testing::Values(1024, 1 << 20));
@@ -306,6 +334,28 @@ TEST_F(InterruptedTransfer, KeepsThemThroughAReboot) {
   cluster.start_nodes({3});
   cluster.run_for(5s);
   expect_old_and_new_records();
+  expect_completed_transfer();
+}
+
+// Bug 1240.
+TEST_F(InterruptedTransfer, KeepsNoExpiredRecords) {
+  std::vector<std::string> old_paths = cluster.get_files(3).list_files();
+  std::erase_if(old_paths, [](const std::string& path) {
+    return !path.ends_with(".segment") && !path.ends_with(".range");
+  });
+  ASSERT_THAT(old_paths, testing::Contains(testing::EndsWith(".segment")));
+  ASSERT_THAT(old_paths, testing::Contains(testing::EndsWith(".range")));
+  cluster.call_admin(
+      5, "topic.alter",
+      {{"name", "events"},
+       {"config", {{"cleanup.policy", "compact,delete"}, {"retention.bytes", 20'000}}},
+       {"force", true}});
+  cluster.run_for(60s);
+  ASSERT_GT(read_replica(1, INT64_MAX).at("start_offset"), old_records.size());
+  ASSERT_THAT(read_range_files(1), testing::Not(testing::IsEmpty()));
+  interrupt_transfer();
+  EXPECT_THAT(cluster.get_files(3).list_files(),
+              testing::Each(testing::Not(testing::AnyOfArray(old_paths))));
   expect_completed_transfer();
 }
 

@@ -1,4 +1,5 @@
 // Transactions on a compacted partition whose members miss markers, move and are cut off.
+#include <absl/strings/escaping.h>
 #include <gmock/gmock.h>
 
 #include "fault_cluster.h"
@@ -117,6 +118,58 @@ class ReplicatedTransaction : public testing::Test {
   protocol::TransactionRequest producer_;
   std::int32_t sequence_ = 0;
 };
+
+// Node 3 stops inside a transaction, and loses its peers once it has copied their range files.
+class TransactionOfASurvivor : public ReplicatedTransaction {
+ protected:
+  // Returns the values that salvage copies from node 3 without a marker.
+  Values salvage_unmarked_values(bool is_commit) {
+    write_record("missed", "open");
+    cluster.run_for(1s);
+    cluster.stop_nodes({3});
+    repeat_request(make_end(is_commit));
+    for (int index = 0; index < 2; ++index) {
+      write_record(fmt::format("later{}", index), make_filler(2000, index));
+      repeat_request(make_end(true));
+      cluster.run_for(10s);
+    }
+    const std::size_t file_count = count_range_files(1);
+    cluster.start_nodes({3});
+    EXPECT_TRUE(cluster.world.run_until([&] { return count_range_files(3) == file_count; }));
+    cluster.cut_links({3}, {1, 2});
+    cluster.run_for(5s);
+
+    const Json reply =
+        cluster.call_admin(3, "partition.read_replica",
+                           {{"topic", "events"}, {"partition", 0}, {"node_id", 3}, {"offset", 0}});
+    EXPECT_EQ(reply.at("compacted_end_offset"), 0) << "the reply is not from the kept segment";
+    std::string batches;
+    EXPECT_TRUE(absl::Base64Unescape(reply.at("batches").get<std::string>(), &batches));
+    EXPECT_NE(batches, "");
+    Values values;
+    for (Bytes rest = to_bytes(batches); const auto batch = storage::take_batch(rest);) {
+      if (batch->is_transactional()) continue;
+      EXPECT_TRUE(partition::for_each_record(batch->get_bytes(), [&](const auto& record) {
+        values.emplace_back(record.value.value());
+      }));
+    }
+    return values;
+  }
+
+  std::size_t count_range_files(int node) {
+    return std::ranges::count_if(cluster.get_files(node).list_files(),
+                                 [](const std::string& path) { return path.ends_with(".range"); });
+  }
+};
+
+// Bug 1241.
+TEST_F(TransactionOfASurvivor, NeedsNoMarkerIfARangeFileHasItsRecord) {
+  EXPECT_THAT(salvage_unmarked_values(true), ElementsAre("open"));
+}
+
+TEST_F(TransactionOfASurvivor, StaysUndecidedIfNoRangeFileHasItsRecord) {
+  EXPECT_THAT(salvage_unmarked_values(false), testing::IsEmpty());
+}
 
 TEST_F(ReplicatedTransaction, MemberThatMissedARemovedMarkerServesTheSameDecision) {
   for (const bool is_commit : {false, true}) {

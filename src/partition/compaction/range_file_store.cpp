@@ -96,17 +96,28 @@ bool RangeFileStore::adopt_donor_ranges(vsr::CommittedRanges ranges) {
   return is_adopted;
 }
 
+// A nearly full disk ends the undo delays of its topics. So the kept records go at twice that
+// threshold, which leaves a margin for the appends and other transfers until the next review.
 void RangeFileStore::review_space() {
-  const bool has_kept_records = inventory_.keeps_applied_records();
-  inventory_.set_space_shortage(shortage_time_ || host_.is_disk_nearly_full());
-  if (has_kept_records == inventory_.keeps_applied_records()) return;
-  handle_inventory_change();
-  if (!has_kept_records) return;
-  hit_probe<"partition.applied_records_released">();
-  log_info("event=replaced_records_released group={} revision={}", group_,
-           log_.compaction.revision);
-  delete_replaced_files();
-  segments_.get_retention().delete_expired_segments();
+  if (is_closed_ || !inventory_.keeps_applied_records()) return;
+  const auto release_records = [this] {
+    if (is_closed_ || !inventory_.keeps_applied_records()) return;
+    inventory_.set_space_shortage(true);
+    handle_inventory_change();
+    hit_probe<"partition.applied_records_released">();
+    log_info("event=replaced_records_released group={} revision={}", group_,
+             log_.compaction.revision);
+    delete_replaced_files();
+    segments_.get_retention().delete_expired_segments();
+  };
+  if (shortage_time_ || host_.is_disk_nearly_full()) return release_records();
+  const storage::SegmentOptions& options = cache_.get_options();
+  const std::uint64_t min_size = (2 * options.reserved_disk_size) + options.range_file_size;
+  get_write_queue().submit_job(
+      [directory = directory_](io::Disk& disk) { return disk.get_space(directory); },
+      [release_records, min_size](const Result<io::DiskSpace>& space) {
+        if (space && space->available_bytes < min_size) release_records();
+      });
 }
 
 // On a full disk it does not wait, because the next file may be what frees that disk.

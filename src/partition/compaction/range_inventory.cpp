@@ -47,6 +47,8 @@ void RangeInventory::remove_file(const RangeFile& file) {
 
 void RangeInventory::handle_applied_change() {
   if (donor_ && log_.compaction.revision >= donor_->revision) donor_.reset();
+  // A release holds for the rest of its transfer.
+  if (!donor_) lacks_space_ = false;
 }
 
 bool RangeInventory::adopt_donor_ranges(vsr::CommittedRanges ranges) {

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/log.h"
+#include "replica/transfer/committed_batches.h"
 
 namespace vrlog::replica {
 namespace {
@@ -260,8 +261,12 @@ void UnusableSegments::serve_call(const CallArguments& arguments, CallCallback o
   if (const auto* salvage = std::get_if<SalvageRecords>(&arguments);
       salvage != nullptr && salvage_reader_) {
     return queue_->submit_job(
-        [reader = salvage_reader_, start = salvage->start](io::Disk& disk) {
-          return reader->read_records(disk, start);
+        [reader = salvage_reader_, start = salvage->start, group = group_,
+         directory = context_.store.get_segment_directory(group_)](
+            io::Disk& disk) -> Result<SalvageRecords::Reply> {
+          SalvageRecords::Reply reply = TRY(reader->read_records(disk, start));
+          TRY(mark_committed_batches(disk, directory, group, reply));
+          return reply;
         },
         [on_done = std::move(on_done)](Result<SalvageRecords::Reply> reply) mutable {
           if (!reply) return on_done(make_call_failure(reply.error()));

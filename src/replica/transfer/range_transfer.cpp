@@ -3,8 +3,39 @@
 #include <algorithm>
 
 namespace vrlog::replica {
+namespace {
 
 using format::RangeFile;
+
+vsr::CommittedRanges make_donor_ranges(std::vector<RangeFile> files, Offset donor_start,
+                                       std::uint64_t revision) {
+  vsr::CommittedRanges ranges{std::move(files), donor_start, revision};
+  for (const RangeFile& file : ranges.files) {
+    ranges.end = std::max(ranges.end, file.end);
+    ranges.revision = std::max(ranges.revision, file.revision);
+  }
+  return ranges;
+}
+
+bool has_records_below(vsr::RecordStore& records, Offset end) {
+  const vsr::RangeStore& store = records.get_range_store();
+  return records.get_stored_range().start < end ||
+         std::ranges::any_of(
+             store.list_files(),
+             [&](const RangeFile& file) { return file.end <= end && store.has_file(file); });
+}
+
+// Retention changes no revision, so its result is the applied files without those below end. The
+// caller adopts the donor's ranges in the same task, which protects the other records again.
+void discard_expired_records(vsr::RecordStore& records, Offset end) {
+  vsr::RangeStore& store = records.get_range_store();
+  std::vector<RangeFile> files = store.list_files();
+  std::erase_if(files, [end](const RangeFile& file) { return file.end <= end; });
+  store.adopt_donor_ranges({std::move(files), end, store.get_end_and_revision().second});
+  if (end > records.get_stored_range().start) records.discard_records(end);
+}
+
+}  // namespace
 
 RangeTransfer::RangeTransfer(ReplicaContext& context, TransferLimiter& limiter,
                              const vsr::Replica& protocol, vsr::RecordStore& records, NodeId donor)
@@ -31,7 +62,22 @@ void RangeTransfer::read_revision() {
     return list_files(0);
   const auto on_reply = [this](const Result<SalvageRecords::Reply>& reply) {
     if (!reply) return finish_transfer(tl::make_unexpected(reply.error()));
-    list_files(reply->revision);
+    const std::uint64_t revision = reply->revision;
+    const Offset low_watermark = std::min(reply->stored.start, donor_start_);
+    if (revision <= store_.get_end_and_revision().second ||
+        !has_records_below(records_, low_watermark))
+      return list_files(revision);
+    verifier_.list_range_files(
+        donor_, [this, revision, low_watermark](Result<std::vector<RangeFile>> files) {
+          if (!files) return finish_transfer(tl::make_unexpected(files.error()));
+          // During an undo delay, the donor's files still have records below its low watermark.
+          const auto absent = std::ranges::find_if(
+              *files, [this](const RangeFile& file) { return !store_.has_file(file); });
+          discard_expired_records(records_, absent == files->end()
+                                                ? low_watermark
+                                                : std::min(low_watermark, absent->start));
+          copy_next_file(make_donor_ranges(*std::move(files), donor_start_, revision));
+        });
   };
   context_.caller.call_replica(donor_, group_, SalvageRecords{Offset{INT64_MAX}},
                                lifetime_.guard_callback(on_reply));
@@ -40,12 +86,7 @@ void RangeTransfer::read_revision() {
 void RangeTransfer::list_files(std::uint64_t revision) {
   verifier_.list_range_files(donor_, [this, revision](Result<std::vector<RangeFile>> files) {
     if (!files) return finish_transfer(tl::make_unexpected(files.error()));
-    vsr::CommittedRanges ranges{*std::move(files), donor_start_, revision};
-    for (const RangeFile& file : ranges.files) {
-      ranges.end = std::max(ranges.end, file.end);
-      ranges.revision = std::max(ranges.revision, file.revision);
-    }
-    copy_next_file(std::move(ranges));
+    copy_next_file(make_donor_ranges(*std::move(files), donor_start_, revision));
   });
 }
 

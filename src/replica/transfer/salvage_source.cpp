@@ -1,5 +1,6 @@
 #include "replica/transfer/salvage_source.h"
 
+#include "replica/transfer/committed_batches.h"
 #include "storage/files.h"
 
 namespace vrlog::replica {
@@ -132,6 +133,28 @@ void read_behind_segments(HostedReplica& replica, storage::RecordInventory inven
   read_unconfirmed_tail(replica, start, std::move(reply), std::move(on_tail));
 }
 
+// Returns a callback that applies mark_committed_batches if a range file can affect the reply.
+CallCallback make_marking_callback(HostedReplica& replica, Offset file_end, CallCallback on_done) {
+  return [&replica, file_end, on_done = std::move(on_done)](CallResult result) mutable {
+    auto* read = std::get_if<SalvageRecords::Reply>(&result);
+    if (read == nullptr || !has_transactional_batch(*read, file_end))
+      return on_done(std::move(result));
+    const auto reply = std::make_shared<Result<SalvageRecords::Reply>>(std::move(*read));
+    const GroupId group = replica.get_group();
+    auto mark_batches = [reply, group](io::Disk& disk, const std::string& path) {
+      const Result<> marked =
+          mark_committed_batches(disk, storage::get_segment_path(path), group, **reply);
+      if (!marked) *reply = tl::make_unexpected(marked.error());
+      return Result<>();
+    };
+    auto on_marked = [reply, on_done = std::move(on_done)]() mutable {
+      if (!*reply) return on_done(make_call_failure(reply->error()));
+      on_done(std::move(**reply));
+    };
+    replica.get_store().submit_replica_work(group, std::move(mark_batches), std::move(on_marked));
+  };
+}
+
 }  // namespace
 
 void salvage_records(HostedReplica& replica, Offset start, CallCallback on_done) {
@@ -152,6 +175,8 @@ void salvage_records(HostedReplica& replica, Offset start, CallCallback on_done)
     reply.stored.start = low_watermark;
   reply.stored.start = std::clamp(low_watermark, reply.stored.start, reply.stored.end);
   start = std::max(start, reply.stored.start);
+  if (const std::optional<Offset> file_end = inventory.find_stored_end(); file_end > start)
+    on_done = make_marking_callback(replica, *file_end, std::move(on_done));
   if (start < segment_start) {
     return read_inventory(replica, std::move(inventory), {start, segment_start}, std::move(reply),
                           std::move(on_done));

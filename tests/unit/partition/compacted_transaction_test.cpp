@@ -12,7 +12,10 @@ using testing::SizeIs;
 class CompactedTransaction : public CompactionTest {
  protected:
   void update_transaction(bool is_open, std::vector<std::uint64_t> committed_numbers = {}) {
-    const TransactionUpdate update{"id", 7, {0, number_, is_open}, std::move(committed_numbers)};
+    const TransactionUpdate update{get_transactional_id(),
+                                   producer_id,
+                                   {0, numbers_[producer_id], is_open},
+                                   std::move(committed_numbers)};
     ASSERT_EQ(primary.run_query(UpdateTransactionRequest{update}).status, Status::kOk);
   }
 
@@ -22,18 +25,18 @@ class CompactedTransaction : public CompactionTest {
 
   Status try_transactional_append(const std::string& text) {
     update_transaction(true);
-    const Buffer batch = make_keyed_batch({text}, {.producer_id = 7,
+    const Buffer batch = make_keyed_batch({text}, {.producer_id = producer_id,
                                                    .producer_epoch = 0,
-                                                   .base_sequence = sequence_++,
+                                                   .base_sequence = sequences_[producer_id]++,
                                                    .attributes = storage::kTransactionalBit});
     const auto call = primary.submit_request<AppendReply>(
-        make_append_request(TransactionalAppendRequest{"id", {}, batch}));
+        make_append_request(TransactionalAppendRequest{get_transactional_id(), {}, batch}));
     return primary.wait_for_reply(call).get_body().status;
   }
 
-  void commit_transaction() { update_transaction(false, {number_++}); }
+  void commit_transaction() { update_transaction(false, {numbers_[producer_id]++}); }
   void abort_transaction() {
-    ++number_;
+    ++numbers_[producer_id];
     update_transaction(false);
   }
 
@@ -50,9 +53,33 @@ class CompactedTransaction : public CompactionTest {
     return primary.run_query(request).transactions.value().aborted_ranges;
   }
 
+  // The backup gets all files but the first, and the snapshot, as in a state transfer.
+  Result<> rebuild_first_file() {
+    vsr::RangeStore& donor = primary.get_store().get_range_store();
+    vsr::RangeStore& store = backup.get_store().get_range_store();
+    const std::vector<format::RangeFile> files = donor.list_files();
+    for (const format::RangeFile& file : std::span(files).subspan(1)) {
+      const Result<Buffer> blocks = primary.wait_for_value<Result<Buffer>>(
+          [&](auto on_done) { donor.export_blocks(file, 0, file.size, on_done); });
+      EXPECT_TRUE(backup.wait_for_value<Result<>>(
+          [&](auto on_done) { store.import_blocks(file, 0, blocks.value(), on_done); }));
+    }
+    EXPECT_TRUE(
+        backup.partition->load_snapshot(primary.save_snapshot(), format::kSupportedVersions.max));
+    return backup.wait_for_value<Result<>>(
+        [&](auto on_done) { store.rebuild_file(files.front(), on_done); });
+  }
+
+  std::int64_t producer_id = 7;
+
  private:
-  std::uint64_t number_ = 0;
-  std::int32_t sequence_ = 0;
+  std::string get_transactional_id() const {
+    return producer_id == 7 ? "id" : fmt::format("id{}", producer_id);
+  }
+
+  // By producer ID.
+  std::map<std::int64_t, std::uint64_t> numbers_;
+  std::map<std::int64_t, std::int32_t> sequences_;
 };
 
 TEST_F(CompactedTransaction, RemovesAbortedRecordsWhichReplaceNothing) {
@@ -108,21 +135,24 @@ TEST_F(CompactedTransaction, RebuildsAFileWithoutTheMarkerOfAnAbortedTransaction
   abort_transaction();
   append_texts({"key1=replaced", "last=1"});
   compact_log();
-  vsr::RangeStore& donor = primary.get_store().get_range_store();
-  vsr::RangeStore& store = backup.get_store().get_range_store();
-  const std::vector<format::RangeFile> files = donor.list_files();
-  for (const format::RangeFile& file : std::span(files).subspan(1)) {
-    const Result<Buffer> blocks = primary.wait_for_value<Result<Buffer>>(
-        [&](auto on_done) { donor.export_blocks(file, 0, file.size, on_done); });
-    ASSERT_TRUE(backup.wait_for_value<Result<>>(
-        [&](auto on_done) { store.import_blocks(file, 0, blocks.value(), on_done); }));
-  }
-  ASSERT_TRUE(
-      backup.partition->load_snapshot(primary.save_snapshot(), format::kSupportedVersions.max));
-  const Result<> result = backup.wait_for_value<Result<>>(
-      [&](auto on_done) { store.rebuild_file(files.front(), on_done); });
+  const Result<> result = rebuild_first_file();
   EXPECT_TRUE(result) << result.error().message;
-  EXPECT_THAT(store.list_missing_files(), IsEmpty());
+  EXPECT_THAT(backup.get_store().get_range_store().list_missing_files(), IsEmpty());
+}
+
+TEST_F(CompactedTransaction, RebuildsAFileWithoutTheMarkersOfSevenTransactions) {
+  append_updates(60, 60);
+  for (producer_id = 1; producer_id < 7; ++producer_id)
+    append_in_transaction(fmt::format("committed{}=1", producer_id));
+  append_in_transaction("key0=aborted");
+  backup.copy_entries_from(primary);
+  ASSERT_TRUE(backup.write_checkpoint());
+  abort_transaction();
+  for (producer_id = 1; producer_id < 7; ++producer_id) commit_transaction();
+  append_texts({"key1=replaced", "last=1"});
+  compact_log();
+  const Result<> result = rebuild_first_file();
+  expect_known_bug(4252, [&] { EXPECT_TRUE(result) << result.error().message; });
 }
 
 TEST_F(CompactedTransaction, StopsAtAnOpenTransaction) {
