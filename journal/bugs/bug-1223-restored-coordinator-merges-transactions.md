@@ -16,4 +16,4 @@
 - **Tests of that:** `RestoredCoordinator.*`, `test_restored_coordinators.py`, and `LOSS` in `spec/transactions.pml`.
 - **Its cost:** Every transactional producer of a restored coordinator must restart, also one that has lost nothing. The retry of a commit that the backup has gets `PRODUCER_FENCED`, although it stays committed.
   The first update for a producer ID scans the participant's producers.
-- **Remains:** Below format 9, and for a backup from before the finalize, the three cases. At format 9, a lost transaction in a partition that its ID never uses again blocks readers until an operator aborts it.
+- **Remains:** Below format 9, and for a backup from before the finalize, the three cases. At format 9, a lost transaction in a partition that its ID never uses again blocks readers until an operator aborts it. Bugs 4266 and 4267 are two more such cases.

@@ -46,7 +46,7 @@ void refuse_wider_revocation(const AclTable& table, const std::set<Acl>& deleted
   }
 }
 
-// The removal of ALL from one resource is whole, so that it can be repeated after a refusal.
+// The parts of ALL on one resource are removed together, so that a refused removal can be repeated.
 void refuse_other_parts(AclFilterResult& result) {
   std::map<Acl, Outcome> refusals;
   for (const DeletedAcl& deleted : result.acls) {
@@ -54,7 +54,7 @@ void refuse_other_parts(AclFilterResult& result) {
   }
   for (DeletedAcl& deleted : result.acls) {
     if (const auto refusal = refusals.find(get_enclosing_acl(deleted.acl));
-        refusal != refusals.end())
+        refusal != refusals.end() && deleted.acl.operation != kAclAll)
       static_cast<Outcome&>(deleted) = refusal->second;
   }
 }
@@ -72,8 +72,7 @@ std::set<Acl> collect_deleted_acls(const std::vector<AclFilterResult>& results) 
 }  // namespace
 
 bool AclTable::is_separate(const Acl& acl) const {
-  return acl.operation == kAclAll || exact_principals.contains(acl.principal) ||
-         (acls.contains(get_enclosing_acl(acl)) && !has_all_parts(acl, acls));
+  return acl.operation == kAclAll || exact_principals.contains(acl.principal);
 }
 
 bool AclTable::has_match(const AclFilter& filter, const Acl& acl) const {

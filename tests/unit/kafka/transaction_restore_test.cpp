@@ -1,4 +1,5 @@
 // Bug 1223: a coordinator resumes from an older record, while its participants are intact.
+#include "../../scenarios/known_bug.h"
 #include "partition/initial_epoch.h"
 #include "transaction_fixture.h"
 
@@ -73,6 +74,28 @@ TEST_F(RestoredCoordinator, CommitOfALostTransactionIsRefused) {
   ASSERT_EQ(producer.initialize_producer(), kNoError);
   commit_value("new");
   EXPECT_EQ(read_committed(0), (Values{"old", "new"}));
+}
+
+TEST_F(RestoredCoordinator, NewProducerIdAbortsTheLostTransactionInAPartitionAtFormat8) {
+  router.get_host(get_partition(0)).propose_format(partition::kTransactionVersion);
+  commit_value("old");
+  back_up_record();
+  ASSERT_EQ(producer.write_record(0, "lost"), kNoError);
+  confirm_restore();
+  ASSERT_EQ(producer.initialize_producer(), kNoError);
+  commit_value("new");
+  const Values values = read_committed(0);
+  expect_known_bug(4266, [&] { EXPECT_EQ(values, (Values{"old", "new"})); });
+}
+
+TEST_F(RestoredCoordinator, RestartReleasesTheOffsetsOfALostTransaction) {
+  back_up_record();
+  ASSERT_EQ(producer.commit_offset(100), kNoError);
+  confirm_restore();
+  ASSERT_EQ(producer.initialize_producer(), kNoError);
+  world.run_for(5min);
+  const KafkaError error = fetch_offset().error;
+  expect_known_bug(4267, [&] { EXPECT_EQ(error, kNoError); });
 }
 
 TEST_F(RestoredCoordinator, TransactionWhoseAbortIsLostIsNotContinued) {

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "../../scenarios/known_bug.h"
 #include "format/features.h"
 #include "test_administrator.h"
 
@@ -182,8 +183,32 @@ TEST_F(UserAdmin, RemovesAnAllThatWasAddedBeforeTheFinalize) {
   EXPECT_EQ(create_acls({make_acl(kAclAll), make_acl(kAclRead, kAclGroup)}), Errors(2));
   finalize_format();
   EXPECT_EQ(create_acls({make_acl(kAclAll), make_acl(kAclAll, kAclGroup)}), Errors(2));
-  EXPECT_EQ(delete_acls(make_filter(kAclAll)), Errors(8));
+  Errors expected_errors(8);
+  // READ on the group can be the remainder of an earlier ALL.
+  expected_errors.push_back(kInvalidRequest);
+  EXPECT_EQ(delete_acls(make_filter(kAclAll)), expected_errors);
   EXPECT_EQ(get_grants(), (Grants{{ResourceKind::kGroup, kTopic, Right::kRead, true}}));
+}
+
+// Bug 3230.
+TEST_F(UserAdmin, RemovalOfAllNamesTheRemainderOfAnOlderAll) {
+  EXPECT_EQ(create_acls({make_acl(kAclAll)}), Errors(1));
+  finalize_format();
+  EXPECT_EQ(create_acls({make_acl(kAclAll)}), Errors(1));
+  EXPECT_EQ(delete_acls(make_filter(kAclRead)), Errors(1));
+  EXPECT_EQ(count_acls(make_filter(kAclAll)), 1);
+  Errors expected_errors(6, kInvalidRequest);
+  expected_errors.front() = kNoError;
+  EXPECT_EQ(delete_acls(make_filter(kAclAll)), expected_errors);
+  EXPECT_EQ(get_grants(),
+            (Grants{make_topic_grant(Right::kWrite), make_topic_grant(Right::kAdminister)}));
+}
+
+TEST_F(UserAdmin, AllCountsTowardTheSetOfARight) {
+  finalize_format();
+  EXPECT_EQ(create_acls({make_acl(kAclAll)}), Errors(1));
+  const Errors errors = create_acls({make_acl(kAclDelete)});
+  expect_known_bug(5265, [&] { EXPECT_EQ(errors, Errors(1)); });
 }
 
 TEST_F(UserAdmin, AllOnTheClusterOnlyCreatesTopics) {
