@@ -15,9 +15,16 @@ std::string find_user_revert_blocker(std::string_view name, const User& user,
                                      FormatVersion version) {
   if (!has_feature(version, Feature::kRightAll) && !is_expansion_exact(user.grants)) {
     return fmt::format(
-        "the right all of user {:?} on the cluster, but not on every topic and group; revoke it, "
-        "or extend it to those",
+        "the right all of user {:?} on the cluster, but not on every topic, group and "
+        "transactional ID; revoke it, "
+        "or add administer on the cluster, which includes those",
         name);
+  }
+  if (const std::optional<Grant> denial = find_merged_denial(user);
+      denial && !has_feature(version, Feature::kRightAll)) {
+    return fmt::format(
+        "a denial of all beside another denial for user {:?} on {:?}; revoke one of them", name,
+        denial->is_exact ? denial->pattern : denial->pattern + "*");
   }
   if (!has_feature(version, Feature::kKafkaAcls)) {
     if (std::ranges::any_of(user.grants, &Grant::is_denied))

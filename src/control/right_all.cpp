@@ -36,10 +36,29 @@ bool is_expansion_exact(const std::set<Grant>& grants) {
     const auto administers_all = [&](ResourceKind resource) {
       return has_right(resource, Right::kAll) || has_right(resource, Right::kAdminister);
     };
+    // Each of these implies kDescribe, which is all that kAdminister allows on an ID.
+    const auto describes_ids = [&](Right right) {
+      return has_right(ResourceKind::kTransactionalId, right) ||
+             (right <= Right::kWrite && has_right(ResourceKind::kCluster, right));
+    };
+    constexpr std::array kRights{Right::kRead, Right::kWrite, Right::kDescribe, Right::kAll};
     return grant.resource != ResourceKind::kCluster || grant.right != Right::kAll ||
            has_right(ResourceKind::kCluster, Right::kAdminister) ||
-           (administers_all(ResourceKind::kTopic) && administers_all(ResourceKind::kGroup));
+           (administers_all(ResourceKind::kTopic) && administers_all(ResourceKind::kGroup) &&
+            (grant.is_denied || std::ranges::any_of(kRights, describes_ids)));
   });
+}
+
+std::optional<Grant> find_merged_denial(const User& user) {
+  for (const Grant& grant : user.grants) {
+    if (!grant.is_denied || grant.right == Right::kAll) continue;
+    Grant enclosing = grant;
+    enclosing.right = Right::kAll;
+    if (user.grants.contains(enclosing) &&
+        (user.has_only_acls || !std::ranges::includes(user.grants, expand_grants({enclosing}))))
+      return grant;
+  }
+  return std::nullopt;
 }
 
 }  // namespace vrlog::control

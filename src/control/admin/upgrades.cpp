@@ -303,7 +303,7 @@ Result<Json> revert_upgrade(ClusterView& view, const Arguments& arguments) {
   }
   const auto has_started = [&] {
     if (const auto& pending = metadata.formats.pending_revert; pending && pending->topics == topics)
-      return version + 1 >= metadata.formats.level;
+      return version + 1 >= get_first_version(Feature::kTransactions);
     return !metadata.formats.pending_finalize &&
            get_active_versions(metadata, topics).max <= version;
   };

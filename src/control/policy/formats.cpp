@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/user_names.h"
+#include "control/blocker_version.h"
 #include "control/cluster_settings.h"
 #include "control/metadata_format.h"
 #include "control/policy/delta_parts.h"
@@ -118,7 +119,8 @@ bool undoes_blocked_revert(const ClusterView& view) {
   metadata.for_each_group([&](GroupId group, const Assignment& assignment) {
     const GroupObservation* report = view.find_serving_report(group);
     if (report == nullptr || report->revert_blocker.empty() ||
-        report->format_version <= metadata.find_topic(group.topic)->format_version)
+        get_blocker_version(report->format_version) <
+            metadata.find_topic(group.topic)->format_version)
       return;
     for (const NodeId node : assignment.list_member_nodes()) blocked_nodes.insert(node);
   });
@@ -353,7 +355,7 @@ Result<std::string> revert_format(ClusterView& view, FormatVersion version,
     });
     if (!delay.empty()) return delay;
     const bool ends_transactions =
-        highest == kTransactionVersion && view.get_metadata().formats.level == highest;
+        highest == kTransactionVersion && view.get_metadata().formats.level >= highest;
     if (!ends_transactions) {
       clamp_versions(view, topics, {.max = highest - 1});
     } else if (view.can_use_feature(Feature::kTransactions)) {

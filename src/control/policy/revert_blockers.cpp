@@ -1,6 +1,7 @@
 #include "control/policy/revert_blockers.h"
 
 #include "base/user_names.h"
+#include "control/blocker_version.h"
 #include "control/cluster_settings.h"
 #include "control/metadata_format.h"
 #include "format/features.h"
@@ -67,8 +68,8 @@ std::string find_group_blocker(const ClusterView& view, FormatVersion version, G
     return {};
   if (assignment.is_sealed && view.find_serving_report(group) == nullptr)
     return "is sealed and has no primary to convert it; delete its topic";
-  return report != nullptr && !report->revert_blocker.empty() ? "uses " + report->revert_blocker
-                                                              : "";
+  if (report == nullptr || version > get_blocker_version(group_version)) return {};
+  return report->revert_blocker.empty() ? "" : "uses " + report->revert_blocker;
 }
 
 void add_group_blockers(const ClusterView& view, FormatVersion version,

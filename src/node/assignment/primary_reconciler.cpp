@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/log.h"
+#include "control/blocker_version.h"
 #include "control/options.h"
 #include "node/assignment/lost_epochs.h"
 
@@ -195,7 +196,7 @@ void PrimaryReconciler::rewrite_sole_state() {
 void PrimaryReconciler::reconcile_format(FormatVersion version) {
   const FormatVersion current_version = replica_.get_protocol().get_format_version();
   if (version != current_version) limit_idle_duration();
-  // A group reports only what blocks the next lower version.
+  // A group does not report what blocks every lower version.
   version = std::max(version, current_version - 1);
   // A primary that skips lost leader epochs does not lead yet, and a later format needs only one
   // entry for that.
@@ -431,7 +432,8 @@ std::optional<control::GroupReport> PrimaryReconciler::take_report(MonotonicTime
                               .stored_size = report_.stored_size,
                               .format_version = protocol.get_format_version(),
                               .digest_state = get_reported_digest_state(progress)};
-  report.revert_blocker = replica_.get_machine().find_revert_blocker(report.format_version - 1);
+  report.revert_blocker = replica_.get_machine().find_revert_blocker(
+      control::get_blocker_version(report.format_version));
   report.first_lost_offset = replica_.find_first_lost_offset();
   for (const vsr::ReplicaProgress& peer : progress) {
     if (peer.is_voting && peer.is_caught_up) report.in_sync_nodes.push_back(peer.identity.node);

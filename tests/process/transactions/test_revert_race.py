@@ -10,6 +10,8 @@ from harness.clients.transactions import create_transactional_producer, write_tr
 def test_producer_continues_after_a_revert_that_precedes_its_report(start_fault_cluster):
     """The first call is refused if the partition's report comes first, with the same result."""
     cluster = start_fault_cluster(1, 1, 1)
+    # From format 9, the first call would take only the step to format 8.
+    cluster.run_admin("upgrade", "revert", "--format-version=8")
     producer = create_transactional_producer(cluster.bootstrap, "billing")
     producer.list_topics("events", 60)
     cluster.wait_until_idle()

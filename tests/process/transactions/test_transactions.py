@@ -93,3 +93,15 @@ def test_transactional_records_block_a_revert(cluster):
                "the partition's report")
     cluster.run_admin("upgrade", "revert", "--format-version=8")
     assert "transaction" in cluster.run_admin("upgrade", "revert", expected_status=1).stderr
+
+
+@pytest.mark.bug(2240)
+def test_status_at_format_9_names_the_transactions_that_block_format_7(start_fault_cluster):
+    cluster = start_fault_cluster(1, 1, 1)
+    cluster.run_admin("upgrade", "revert", "--format-version=7")
+    cluster.run_admin("upgrade", "finalize")
+    write_transaction(create_transactional_producer(cluster.bootstrap, "billing"), "events", ["a"])
+    wait_until(lambda: "events/0 uses trans" in cluster.run_admin("upgrade", "status").stdout,
+               "the partition's report")
+    assert "transaction" in cluster.run_admin("upgrade", "revert", expected_status=1).stderr
+    assert cluster.call_node(1, "upgrade.status")["format_level"] == 9
