@@ -25,7 +25,7 @@ bool is_foreign_epoch(const Context& context, LeaderEpoch epoch, LeaderEpoch pre
   const TopicConfig& config = context.config;
   // Each undelete that follows another topic of this name raises it, and a revert clears it.
   if (config.min_record_epoch > LeaderEpoch{}) return epoch < config.min_record_epoch;
-  if (!config.has_shared_name && !config.is_renamed) return false;
+  if (!config.has_successor && !config.is_renamed) return false;
   // The log omits its own epochs that have no records. Those of the next topic start 100 higher.
   constexpr std::int32_t kMaxEmptyEpochCount = 50;
   // An epoch below the host's minimum continued this log before a restore.

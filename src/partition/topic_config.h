@@ -30,6 +30,8 @@ struct TopicConfig {
   bool may_have_predecessor = false;
   // An earlier or later topic has had this name, possibly while this one was deleted.
   bool has_shared_name = false;
+  // Another topic has had this name while this one was deleted.
+  bool has_successor = false;
   // The topic was restored under another name, whose clients can have the epochs of other topics.
   bool is_renamed = false;
   // Exceeds the leader epochs that clients remember from a deleted topic of this name.

@@ -23,6 +23,7 @@ void ReplicaFollower::configure_replica(replica::HostedReplica& replica) {
            .is_mirror_target = config.is_mirror_target,
            .may_have_predecessor = owner_.topic_names_.has_predecessor(topic),
            .has_shared_name = owner_.topic_names_.has_shared_name(topic),
+           .has_successor = owner_.topic_names_.has_successor(topic),
            .is_renamed = topic.state.previous_name.has_value(),
            .min_leader_epoch = topic.min_leader_epoch,
            .min_record_epoch = topic.min_record_epoch,

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include "control/metadata.h"
 
@@ -18,7 +17,9 @@ class TopicNameHistory {
     for (const auto& [id, topic] : metadata.topics) first_ids_.try_emplace(topic->name, id);
     for (const auto& [id, topic] : metadata.topics) {
       const auto first = first_ids_.find(std::string(control::get_original_name(topic->name)));
-      if (first != first_ids_.end() && first->second != id) shared_names_.insert(first->first);
+      if (first == first_ids_.end() || first->second == id) continue;
+      TopicId& newest_id = shared_names_[first->first];
+      newest_id = std::max({newest_id, first->second, id});
     }
   }
 
@@ -31,12 +32,18 @@ class TopicNameHistory {
     return topic.config.has_shared_name || shared_names_.contains(topic.name);
   }
 
+  bool has_successor(const control::Topic& topic) const {
+    const auto found = shared_names_.find(topic.name);
+    return topic.config.has_shared_name ||
+           (found != shared_names_.end() && found->second > topic.id);
+  }
+
  private:
   static constexpr std::size_t kMaxUnusedNameCount = 4096;
 
   absl::flat_hash_map<std::string, TopicId> first_ids_;
-  // The names that several topics have had, including deleted ones.
-  absl::flat_hash_set<std::string> shared_names_;
+  // The names that several topics have had, including deleted ones, with the highest of their IDs.
+  absl::flat_hash_map<std::string, TopicId> shared_names_;
 };
 
 }  // namespace vrlog::node

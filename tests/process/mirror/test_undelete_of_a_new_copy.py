@@ -6,7 +6,6 @@ from harness.commands import wait_until
 from harness.mirroring import TOPIC, run_mirror
 from harness.mock_kafka import MockLog
 from harness.scenarios.recreated_topics import fetch_epoch_end
-from harness.symptoms import check_symptom
 
 
 def get_leader_epoch(cluster):
@@ -22,7 +21,7 @@ def delete_and_undelete(cluster):
     return get_leader_epoch(cluster)
 
 
-@pytest.mark.known_bug(2237)
+@pytest.mark.bug(2237)
 def test_second_undelete_truncates_nothing(kafka, target, connect_client):
     kafka.topics[TOPIC] = [log := MockLog()]
     log.append_values([b"value"] * 3)
@@ -33,6 +32,4 @@ def test_second_undelete_truncates_nothing(kafka, target, connect_client):
     target.run_admin("topic", "promote", TOPIC)
     empty_epoch = delete_and_undelete(target)
     delete_and_undelete(target)
-    end_offset = fetch_epoch_end(connect_client(target, 1), empty_epoch)
-    with check_symptom():
-        assert end_offset == 3
+    assert fetch_epoch_end(connect_client(target, 1), empty_epoch) == 3

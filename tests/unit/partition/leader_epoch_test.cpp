@@ -59,13 +59,13 @@ TEST_F(SecondUndelete, TruncatesNothingOfAnIdlePartition) {
 }
 
 TEST_F(SecondUndelete, TruncatesOnlyBelowTheUndeleteThatReplacedAnotherTopic) {
-  undelete_twice({.has_shared_name = true, .min_record_epoch = LeaderEpoch{40}});
+  undelete_twice({.has_successor = true, .min_record_epoch = LeaderEpoch{40}});
   EXPECT_EQ(get_epoch_end(140), Offset{3});
   EXPECT_EQ(get_epoch_end(39), Offset{0});
 }
 
 TEST_F(SecondUndelete, TruncatesForAnEpochOfAnotherTopicWithoutMinRecordEpoch) {
-  undelete_twice({.has_shared_name = true});
+  undelete_twice({.has_successor = true});
   EXPECT_EQ(get_epoch_end(140), Offset{0});
   primary.set_config({.is_renamed = true, .min_leader_epoch = LeaderEpoch{240}});
   EXPECT_EQ(get_epoch_end(140), Offset{0});
