@@ -13,6 +13,11 @@ An *independent test* is a test by a model that had not written the code.
 
 - [where-the-time-goes](measurements/where-the-time-goes.md): a roll of 426 servers under load, stage by stage, beside its limit.
 - [where-the-time-goes-2](measurements/where-the-time-goes-2.md): the same run with permits by waves.
+- [where-the-time-goes-3](measurements/where-the-time-goes-3.md): 426 servers from 1.6.0 to a development build of 1.7.0.
+- [figures-of-1.7](measurements/figures-of-1.7.md): every run of dense and busy nodes against 1.6.0.
+- [dense-topic](measurements/dense-topic.md), [dense-reads](measurements/dense-reads.md), [dense-rolls](measurements/dense-rolls.md): what waits on nodes with 10,000 replicas. The changes are
+  [write-order](design/write-order.md), [directory-write-back](design/directory-write-back.md), [wide-fetches](design/wide-fetches.md) and [dense-rolls](design/dense-rolls.md).
+- [busy-nodes](measurements/busy-nodes.md): where the time goes near saturation, and [the changes](design/busy-nodes.md).
 - [latency-budget](measurements/latency-budget.md): each hop of one append.
 - [cost-of-fixes-1.6](measurements/cost-of-fixes-1.6.md): latency, CPU, throughput and stalls of the fixes in 1.6.0, against 1.5.0.
 - [default-clients-beside-kafka](measurements/default-clients-beside-kafka.md): errors, duplicates and inversions of stock producers in drains, crashes and returns.

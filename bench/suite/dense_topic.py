@@ -25,8 +25,8 @@ STOCK_CLIENT: Flags = {"driver": "rdkafka",
                        "property": ["linger.ms=", "statistics.interval.ms="]}
 # The generator's own client has no linger, and merges only the backlog of one partition.
 NATIVE_CLIENT: Flags = {"driver": "kafka", "metadata_max_age": "5m", "max_batch": 500}
-LOAD = {"rate": 40_000, "producers": 4, "threads": 2, "consumer_threads": 1, "keys": 100_000,
-        "zipf": 1.4, "record_size": "20:20,100:75,4KiB:5"}
+LOAD: Flags = {"rate": 40_000, "producers": 4, "threads": 2, "consumer_threads": 1,
+               "keys": 100_000, "zipf": 1.4, "record_size": "20:20,100:75,4KiB:5"}
 CHANGING_RATE = {"rate": [], "schedule": "5s:30000,3s:60000"}
 # librdkafka visits every partition for each request. It cannot send LOAD even to mock brokers.
 STOCK_RATE = {"rate": 1000, "schedule": [], "producers": 2}

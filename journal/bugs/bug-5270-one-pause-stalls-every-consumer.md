@@ -11,4 +11,4 @@ Open.
 - **Why it is not fixed:** it was found at the end of the work. The refusal is what frees a client from a silent leader or coordinator (promises N1 and N3), and a node does not know what a client does on its other connections.
 - **Proposed fix:** refuse a consumer only if the silent node led a partition of a topic that this connection has named, or a coordinator partition. A consumer of several topics would
   then depend on having another connection for the affected topic, which needs a test with stock clients. Refusing each client once, not each connection, would need the nodes to agree on who does it.
-- **Test:** None yet. In `client_hints_test.cpp`, `move_clients` with a node that has no replica makes the next Fetch fail.
+- **Test:** `ClientHint.RefusesNoFetchForNodeWithoutReplicaOfAnyTopic`, as an expected failure.

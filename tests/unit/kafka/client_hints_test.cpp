@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "../../scenarios/known_bug.h"
 #include "kafka/connection/client_hints.h"
 #include "test_broker.h"
 
@@ -133,6 +134,16 @@ TEST_F(ClientHint, RefusesOneFetchAndOmitsTheBroker) {
   EXPECT_EQ(fetch_partition(), kNotLeaderOrFollower);
   EXPECT_THAT(list_brokers(request_metadata()), ElementsAre("1=node-1"));
   EXPECT_EQ(fetch_partition(), kNoError);
+}
+
+TEST_F(ClientHint, RefusesNoFetchForNodeWithoutReplicaOfAnyTopic) {
+  name_software("librdkafka");
+  EXPECT_EQ(fetch_partition(), kNoError);
+  world.run_for(1ms);
+  server->move_clients({NodeId(7)}, false);
+  world.run_for(300ms);
+  const KafkaError error = fetch_partition();
+  expect_known_bug(5270, [&] { EXPECT_EQ(error, kNoError); });
 }
 
 // Bug 4244.
