@@ -12,8 +12,6 @@ namespace {
 
 // The supervisor kills a process that takes longer to stop.
 constexpr Duration kStopTimeout = 3s;
-// As long as NodeRuntime waits for its clients' requests in a stop.
-constexpr Duration kExportTimeout = 5s;
 
 bool has_unreadable_sector(const environment::FileSystem& files) {
   return std::ranges::any_of(files.list_files(), [&](const std::string& path) {
@@ -283,13 +281,11 @@ void SimulatedNode::release_storage(bool has_successor, Function<void(node::Node
 
 void SimulatedNode::stop_gracefully(Duration downtime) {
   release_storage(false, [this, downtime](node::Node& node) {
-    const auto exit_process = [this, downtime, process = process_] {
-      if (!process->is_alive()) return;
-      process->kill_process();
-      set_downtime(downtime);
-    };
-    scheduler_.schedule_event(kExportTimeout, exit_process);
-    node.export_connections([](node::ExportedConnection) {}, exit_process);
+    node.export_connections([](node::ExportedConnection) {},
+                            [this, downtime, process = process_] {
+                              process->kill_process();
+                              set_downtime(downtime);
+                            });
   });
 }
 
